@@ -14,7 +14,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
@@ -131,8 +130,9 @@ final class Appender extends LogAppenderBase {
 
     private boolean isInLog(long next) {
         long start = getRaftLog().getStartIndex();
-        return next > engine.snapshots().last().index()
-                || (start >= 0 && next >= start && (next == 0 || getPrevious(next) != null));
+        boolean held =
+                (start >= 0 && next >= start) || engine.stored().archive().find(next) != null;
+        return next > engine.snapshots().last().index() || (held && (next == 0 || engine.positionOf(next - 1) != null));
     }
 
     private CompletableFuture<?> sendEntries(long next) {
@@ -146,7 +146,7 @@ final class Appender extends LogAppenderBase {
     }
 
     private synchronized CompletableFuture<?> send(long next, List<LogEntryProto> entries) {
-        TermIndex previous = getPrevious(next);
+        Position previous = engine.positionOf(next - 1);
         // Ratis takes a missing predecessor to be entry 0, and would commit one entry more than it has compared.
         long commit =
                 Math.min(getRaftLog().getLastCommittedIndex(), previous == null ? entries.size() - 1 : Long.MAX_VALUE);
@@ -162,7 +162,7 @@ final class Appender extends LogAppenderBase {
                 .setLeaderCommit(commit)
                 .setInitializing(getLeaderState().isFollowerBootstrapping(follower));
         if (previous != null) {
-            request.setPreviousLog(previous.toProto());
+            request.setPreviousLog(previous.toTermIndex().toProto());
         }
         lastSentNs = System.nanoTime();
         return host.peers()

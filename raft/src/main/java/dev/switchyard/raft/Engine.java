@@ -43,7 +43,8 @@ final class Engine implements AutoCloseable {
 
     private final RatisReplica replica;
     private final Snapshots snapshots;
-    private final LogFolder log;
+    private final StoredLog stored;
+    private final ArchiveKeeper archiveKeeper;
     private final RatisMachine machine;
     private final Set<Appender> appenders = ConcurrentHashMap.newKeySet();
     private final ClientId clientId = ClientId.randomId();
@@ -68,11 +69,9 @@ final class Engine implements AutoCloseable {
             throws IOException {
         this.replica = replica;
         this.snapshots = snapshots;
-        log = new LogFolder(folder.segments());
-        folder.prepare(snapshots.latest());
-        snapshots.dropReplacedLog(log);
-        log.repair(snapshots.last().index(), thorough);
-        machine = new RatisMachine(replica, driver, snapshots, log);
+        stored = StoredLog.open(folder, snapshots, driver, thorough);
+        archiveKeeper = new ArchiveKeeper(this, stored.archive());
+        machine = new RatisMachine(replica, driver, snapshots, stored);
         inbound = new Inbound(this);
         RaftGroupId group = Wire.toRatis(replica.group());
         server = RaftServer.newBuilder()
@@ -93,7 +92,7 @@ final class Engine implements AutoCloseable {
         try {
             server.start();
             RatisIdling.quiet(server, division);
-            if (division.getRaftLog().getStartIndex() > snapshots.last().index() + 1) {
+            if (division.getRaftLog().getStartIndex() > stored.firstRecent()) {
                 throw new IOException("its first file is unreadable");
             }
         } catch (IOException | RuntimeException e) {
@@ -109,6 +108,14 @@ final class Engine implements AutoCloseable {
 
     Snapshots snapshots() {
         return snapshots;
+    }
+
+    StoredLog stored() {
+        return stored;
+    }
+
+    ArchiveKeeper archiveKeeper() {
+        return archiveKeeper;
     }
 
     RatisMachine machine() {
@@ -160,8 +167,31 @@ final class Engine implements AutoCloseable {
                 settled ? configuration.getLogEntryIndex() : RaftLog.INVALID_LOG_INDEX);
     }
 
+    /** Null unless the log has that entry, or the snapshot ends with it. It reads no file. */
+    @Nullable
+    Position positionOf(long index) {
+        TermIndex recent = index < 0 ? null : division.getRaftLog().getTermIndex(index);
+        if (recent != null) {
+            return Position.of(recent);
+        }
+        Archive.Filed filed = stored.archive().find(index);
+        if (filed != null) {
+            return new Position(filed.term(), index);
+        }
+        Position snapshot = snapshots.last();
+        return index >= 0 && snapshot.index() == index ? snapshot : null;
+    }
+
+    Position requirePosition(long index) throws IOException {
+        Position position = positionOf(index);
+        if (position == null) {
+            throw new IOException("entry " + index + " of " + replica.group() + " has been trimmed");
+        }
+        return position;
+    }
+
     boolean isCached(long index) {
-        return index >= log.cachedFrom();
+        return index >= stored.recent().cachedFrom();
     }
 
     /** At least one entry from {@code from}, none past {@code to}. */
@@ -188,9 +218,14 @@ final class Engine implements AutoCloseable {
 
     private List<LogEntryProto> readUncached(long from, long to, int maxBytes) throws IOException {
         try {
-            return log.read(from, Math.min(to, division.getRaftLog().getLastCommittedIndex()), maxBytes);
-        } catch (LogFolder.DamagedException e) {
-            replica.repair(this, String.valueOf(e.getMessage()));
+            return stored.read(from, Math.min(to, division.getRaftLog().getLastCommittedIndex()), maxBytes);
+        } catch (LogFile.DamagedException e) {
+            Archive.Filed filed = stored.archive().find(from);
+            if (filed != null) {
+                archiveKeeper.noteDamage(filed);
+            } else {
+                replica.repair(this, String.valueOf(e.getMessage()));
+            }
             throw e;
         }
     }
@@ -244,12 +279,8 @@ final class Engine implements AutoCloseable {
 
     /** After {@link #close}: whether the files hold that very entry. */
     boolean holdsOnDisk(Position position) throws IOException {
-        try {
-            return log.read(position.index(), position.index(), 1).stream()
-                    .anyMatch(entry -> entry.getTerm() == position.term());
-        } catch (LogFolder.DamagedException e) {
-            return false;
-        }
+        return stored.archive().find(position.index()) != null
+                || stored.recent().holds(position);
     }
 
     @Override
@@ -262,6 +293,6 @@ final class Engine implements AutoCloseable {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
         }
         server.close();
-        log.close();
+        stored.recent().close();
     }
 }

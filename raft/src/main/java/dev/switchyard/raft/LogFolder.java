@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
 final class LogFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
-    private static final long OPEN = Long.MAX_VALUE;
     /** Longer than Ratis ever makes a file. */
     private static final long STRETCHED_BYTES =
             RatisSettings.MAX_SEGMENT_BYTES + 2L * RatisSettings.MAX_STORED_ENTRY_BYTES;
@@ -29,84 +28,73 @@ final class LogFolder implements AutoCloseable {
     private @Nullable Written written;
     private volatile long cachedFrom = Long.MAX_VALUE;
 
-    private record Segment(Path file, long first, long last) {}
-
     private record Written(long first, RandomAccessFile file) {}
-
-    static final class DamagedException extends IOException {
-        DamagedException(String message) {
-            super(message);
-        }
-    }
 
     LogFolder(Path folder) {
         this.folder = folder;
     }
 
     /**
-     * Cuts the log at its first damage or gap, and drops it if it does not reach the snapshot. That can lose committed
-     * entries, so it is safe only behind the gate.
+     * Cuts the log at its first damage or gap, and drops it if it does not go on from what came before. That can lose
+     * committed entries, so it is safe only behind the gate.
      *
+     * @param before the last index of the snapshot or the archive
      * @param thorough whether to read every file, and not only the last two, where a crash leaves its marks
+     * @return the index after the last entry
      */
-    void repair(long snapshotIndex, boolean thorough) throws IOException {
-        List<Segment> segments = segments();
-        long next = snapshotIndex + 1;
+    long repair(long before, boolean thorough) throws IOException {
+        List<LogFile> segments = segments();
+        long next = before + 1;
         int kept = 0;
         // A crash during a trim can leave stray files before the part that matters.
-        while (segments.size() > 1 && segments.get(0).last() <= snapshotIndex) {
-            Files.delete(segments.remove(0).file());
+        while (segments.size() > 1 && segments.get(0).last() <= before) {
+            Files.delete(segments.remove(0).path());
         }
-        for (Segment segment : segments) {
+        for (LogFile segment : segments) {
             if (kept == 0 ? segment.first() > next : segment.first() != next) {
                 break;
             }
             next = thorough || kept >= segments.size() - 2 ? cutAtDamage(segment) : segment.last() + 1;
             kept++;
         }
-        for (Segment segment : segments()) {
-            if (next <= snapshotIndex + 1 || segment.first() >= next) {
-                LOG.info("Dropping {}, which does not continue the log", segment.file());
-                Files.delete(segment.file());
+        for (LogFile segment : segments()) {
+            if (next <= before + 1 || segment.first() >= next) {
+                LOG.info("Dropping {}, which does not continue the log", segment.path());
+                Files.delete(segment.path());
             }
         }
         Disk.sync(folder);
-        List<Segment> left = segments();
-        cachedFrom =
-                left.isEmpty() ? snapshotIndex + 1 : left.get(left.size() - 1).first();
+        List<LogFile> left = segments();
+        cachedFrom = left.isEmpty() ? before + 1 : left.get(left.size() - 1).first();
+        return next;
     }
 
     /** Returns the index after the last good entry. */
-    private long cutAtDamage(Segment segment) throws IOException {
-        long next = segment.first();
-        long goodBytes;
-        try (SegmentReader reader = new SegmentReader(segment.file())) {
-            goodBytes = reader.goodBytes();
-            for (var entry = reader.next();
-                    entry != null && entry.getIndex() == next && next <= segment.last();
-                    entry = reader.next()) {
-                goodBytes = reader.goodBytes();
-                next++;
-            }
-        }
+    private long cutAtDamage(LogFile segment) throws IOException {
+        LogFile.Intact intact = segment.check();
+        long next = intact.next();
         if (next == segment.first()) {
-            Files.delete(segment.file());
+            Files.delete(segment.path());
             return next;
         }
-        try (FileChannel file = FileChannel.open(segment.file(), StandardOpenOption.WRITE)) {
+        try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
             // Also makes durable what a killed process left in the page cache, since Ratis takes it to be flushed.
-            file.truncate(goodBytes).force(true);
+            file.truncate(intact.bytes()).force(true);
         }
-        if (segment.last() != OPEN && next <= segment.last()) {
-            LOG.warn("{} is damaged at entry {}; the log from there on will come from a peer", segment.file(), next);
-            Disk.rename(segment.file(), folder.resolve("log_" + segment.first() + "-" + (next - 1)));
+        if (segment.last() != LogFile.OPEN && next <= segment.last()) {
+            LOG.warn("{} is damaged at entry {}; the log from there on will come from a peer", segment.path(), next);
+            Disk.rename(segment.path(), folder.resolve(closedName(segment.first(), next - 1)));
         }
         return next;
     }
 
+    static String closedName(long first, long last) {
+        return "log_" + first + "-" + last;
+    }
+
     void dropEntries() throws IOException {
-        for (Segment segment : segments()) {
-            Files.delete(segment.file());
+        for (LogFile segment : segments()) {
+            Files.delete(segment.path());
         }
         Disk.sync(folder);
     }
@@ -118,31 +106,21 @@ final class LogFolder implements AutoCloseable {
 
     /** Reads from one file: at least one entry, or none if no file has that index. */
     List<LogEntryProto> read(long from, long to, int maxBytes) throws IOException {
-        List<LogEntryProto> entries = new ArrayList<>();
-        for (Segment segment : segments()) {
-            if (segment.first() <= from && from <= segment.last() && entries.isEmpty()) {
-                readFrom(segment, from, Math.min(to, segment.last()), maxBytes, entries);
+        for (LogFile segment : segments()) {
+            if (segment.holds(from)) {
+                return segment.read(from, to, maxBytes);
             }
         }
-        return entries;
+        return List.of();
     }
 
-    private static void readFrom(Segment segment, long from, long to, int maxBytes, List<LogEntryProto> entries)
-            throws IOException {
-        try (SegmentReader reader = new SegmentReader(segment.file())) {
-            reader.skip(from - segment.first());
-            long bytes = 0;
-            for (long index = from; index <= to && (entries.isEmpty() || bytes < maxBytes); index++) {
-                LogEntryProto entry = reader.next();
-                if (entry == null && segment.last() == OPEN) {
-                    return;
-                }
-                if (entry == null || entry.getIndex() != index) {
-                    throw new DamagedException(segment.file() + " is damaged at or before entry " + index);
-                }
-                entries.add(entry);
-                bytes += entry.getSerializedSize();
-            }
+    /** Whether the files hold that very entry. */
+    boolean holds(Position position) throws IOException {
+        try {
+            return read(position.index(), position.index(), 1).stream()
+                    .anyMatch(entry -> entry.getTerm() == position.term());
+        } catch (LogFile.DamagedException e) {
+            return false;
         }
     }
 
@@ -158,28 +136,28 @@ final class LogFolder implements AutoCloseable {
         }
         close();
         Disk.sync(folder);
-        for (Segment segment : segments()) {
-            if (segment.last() == OPEN) {
+        for (LogFile segment : segments()) {
+            if (segment.last() == LogFile.OPEN) {
                 written = new Written(
-                        segment.first(), new RandomAccessFile(segment.file().toFile(), "rw"));
+                        segment.first(), new RandomAccessFile(segment.path().toFile(), "rw"));
                 written.file().setLength(STRETCHED_BYTES);
                 cachedFrom = Math.min(segment.first(), before == null ? cachedFrom : before.first());
             }
         }
     }
 
-    private List<Segment> segments() throws IOException {
-        List<Segment> segments = new ArrayList<>();
+    List<LogFile> segments() throws IOException {
+        List<LogFile> segments = new ArrayList<>();
         for (Path file : Disk.list(folder)) {
             Matcher name = SEGMENT.matcher(file.getFileName().toString());
             if (name.matches()) {
                 segments.add(
                         name.group(1) != null
-                                ? new Segment(file, Long.parseLong(name.group(1)), OPEN)
-                                : new Segment(file, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+                                ? new LogFile(file, Long.parseLong(name.group(1)), LogFile.OPEN)
+                                : new LogFile(file, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
             }
         }
-        segments.sort(Comparator.comparingLong(Segment::first));
+        segments.sort(Comparator.comparingLong(LogFile::first));
         return segments;
     }
 

@@ -3,6 +3,8 @@ package dev.switchyard.raft;
 import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,13 @@ final class MachineDriver {
         } finally {
             calls.unlock();
         }
+    }
+
+    /** Returns the index of the bookmark that the machine chose, or -1. */
+    long resume(List<Replica.Entry> bookmarks) {
+        AtomicLong chosen = new AtomicLong(-1);
+        call(target -> chosen.set(target.resume(bookmarks)));
+        return chosen.get();
     }
 
     void apply(long index, Bytes entry) {

@@ -1,15 +1,18 @@
 package dev.switchyard.raft;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import dev.switchyard.transport.RpcRegistry;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -17,6 +20,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 /** Routes the calls of other hosts to this host's replicas. */
 record PeerService(HostContext context, RatisHost host) {
     private static final int LEADER_WAIT_ROUNDS = 50;
+    private static final int READ_BYTES = 2 << 20;
 
     void registerWith(RpcRegistry port) {
         port.register(Peers.APPEND, body -> append(Wire.decodeAppend(body)).thenApply(Wire::encode));
@@ -49,6 +53,9 @@ record PeerService(HostContext context, RatisHost host) {
                     var request = Json.decode(body, Peers.SnapshotRead.class);
                     return replica(request.group()).keeper().read(request);
                 }));
+        port.register(
+                Peers.READ_ENTRIES,
+                body -> context.inBackground(() -> read(Json.decode(body, Peers.EntriesRead.class))));
         port.register(Peers.MOVE, body -> context.inBackground(() -> finishMove(Json.decode(body, Peers.Move.class))));
     }
 
@@ -67,6 +74,21 @@ record PeerService(HostContext context, RatisHost host) {
                             .node()));
         }
         return inbound(header).append(request);
+    }
+
+    /** At least one entry, and only committed ones. */
+    private Bytes read(Peers.EntriesRead request) throws IOException {
+        Engine engine = replica(request.group()).serving();
+        long last = Math.min(request.to(), engine.machine().readableIndex());
+        if (request.from() > last) {
+            throw new RpcException(Kind.FAILED, context.node() + " has not applied entry " + request.from());
+        }
+        List<LogEntryProto> entries = engine.entries(request.from(), last, READ_BYTES);
+        Encoder reply = new Encoder();
+        for (Bytes part : Wire.encodeAppend(AppendEntriesRequestProto.getDefaultInstance(), entries)) {
+            reply.putRaw(part);
+        }
+        return reply.bytes();
     }
 
     /** The sender has just handed leadership over, and this replica needs a moment to commit its first entry. */

@@ -24,6 +24,7 @@ record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     static final int OFFER_SNAPSHOT = 6;
     static final int READ_SNAPSHOT = 7;
     static final int MOVE = 8;
+    static final int READ_ENTRIES = 9;
 
     static final Duration PROMPT = Duration.ofSeconds(2);
     static final Duration PATIENT = Duration.ofSeconds(30);
@@ -36,6 +37,8 @@ record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     record SnapshotOffer(GroupId group, ReplicaId to, String from, Manifest manifest) {}
 
     record SnapshotRead(GroupId group, long index, String file, long offset) {}
+
+    record EntriesRead(GroupId group, long from, long to) {}
 
     record Move(GroupId group, List<String> nodes) {}
 

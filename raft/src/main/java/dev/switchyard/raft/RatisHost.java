@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class RatisHost implements ReplicaHost {
     private static final Logger LOG = LoggerFactory.getLogger(RatisHost.class);
     private static final int CLOSE_TIMEOUT_S = 20;
+    private static final long CHECKED_BYTES_PER_S = 16 << 20;
 
     /**
      * @param folder for this host alone
@@ -57,6 +58,8 @@ public final class RatisHost implements ReplicaHost {
             Math.max(4, Runtime.getRuntime().availableProcessors()), new DefaultThreadFactory("raft-opener", true));
     private final ScheduledExecutorService ticker =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("raft-ticker", true));
+    private final ScheduledExecutorService scrubber =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("raft-scrubber", true));
     private final Map<GroupId, RatisReplica> replicas = new ConcurrentHashMap<>();
     private final Map<GroupId, Replica> handles = new ConcurrentHashMap<>();
     private final Map<GroupId, Report> tombstones = new ConcurrentHashMap<>();
@@ -99,6 +102,18 @@ public final class RatisHost implements ReplicaHost {
         }
         started = true;
         ticker.scheduleWithFixedDelay(this::tick, 0, RatisSettings.TICK_MS, TimeUnit.MILLISECONDS);
+        scrubber.scheduleWithFixedDelay(this::scrub, 1, 1, TimeUnit.SECONDS);
+    }
+
+    private void scrub() {
+        long budgetBytes = CHECKED_BYTES_PER_S;
+        for (RatisReplica replica : replicas.values()) {
+            ArchiveKeeper keeper = replica.archiveKeeper().orElse(null);
+            if (keeper != null) {
+                budgetBytes -= keeper.check(budgetBytes);
+                keeper.mend();
+            }
+        }
     }
 
     private void load(ReplicaFolder folder) throws IOException {
@@ -263,6 +278,7 @@ public final class RatisHost implements ReplicaHost {
             closed = true;
         }
         ticker.shutdownNow();
+        scrubber.shutdown();
         openers.shutdown();
         CompletableFuture<?>[] closing = replicas.values().stream()
                 .map(replica -> context.runInBackground(() -> replica.close(false)))

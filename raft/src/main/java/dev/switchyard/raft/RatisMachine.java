@@ -22,23 +22,25 @@ final class RatisMachine extends BaseStateMachine {
     private final MachineDriver driver;
     private final Snapshots snapshots;
     private final LogFolder log;
-    /** The applied configurations since the snapshot, by index: a trim point may lie before the newest. */
+    private final Position start;
+    /** The configurations since the snapshot at the start, by index: a trim point may lie before the newest. */
     private final NavigableMap<Long, LogEntryProto> configurations = new java.util.concurrent.ConcurrentSkipListMap<>();
 
     private volatile long readableIndex;
     private volatile boolean stopping;
 
-    RatisMachine(RatisReplica replica, MachineDriver driver, Snapshots snapshots, LogFolder log) {
+    RatisMachine(RatisReplica replica, MachineDriver driver, Snapshots snapshots, StoredLog stored) {
         this.replica = replica;
         this.driver = driver;
         this.snapshots = snapshots;
-        this.log = log;
-        Manifest snapshot = snapshots.latest();
-        readableIndex = snapshots.last().index();
-        if (snapshot != null) {
-            setLastAppliedTermIndex(snapshot.last().toTermIndex());
-            configurations.put(snapshot.configurationEntry().getIndex(), snapshot.configurationEntry());
+        log = stored.recent();
+        Bookmarks.Bookmark from = stored.start();
+        start = from == null ? Position.START : from.last();
+        readableIndex = start.index();
+        if (from != null) {
+            setLastAppliedTermIndex(start.toTermIndex());
         }
+        stored.passed().forEach(mark -> configurations.put(mark.configuration().getIndex(), mark.configuration()));
     }
 
     /** The last index that has been, or is being, applied. */
@@ -46,11 +48,9 @@ final class RatisMachine extends BaseStateMachine {
         return readableIndex;
     }
 
-    /** The configuration in force at an index. Earlier ones are forgotten. */
+    /** The configuration in force at a bookmark, or at an index that this run has applied. */
     LogEntryProto configurationAt(long index) {
-        var entry = Objects.requireNonNull(configurations.floorEntry(index));
-        configurations.headMap(entry.getKey()).clear();
-        return entry.getValue();
+        return Objects.requireNonNull(configurations.floorEntry(index)).getValue();
     }
 
     /** Ratis applies all that is committed before it closes, which nobody needs. */
@@ -90,10 +90,9 @@ final class RatisMachine extends BaseStateMachine {
 
     @Override
     public @Nullable SnapshotInfo getLatestSnapshot() {
-        Manifest snapshot = snapshots.latest();
-        return snapshot == null
-                ? null
-                : new FileListSnapshotInfo(List.of(), snapshot.last().toTermIndex());
+        Position snapshot = snapshots.last();
+        Position last = snapshot.index() > start.index() ? snapshot : start;
+        return last.index() < 0 ? null : new FileListSnapshotInfo(List.of(), last.toTermIndex());
     }
 
     @Override

@@ -37,7 +37,7 @@ final class RatisReplica {
 
     private volatile Gate gate;
     private volatile @Nullable Engine engine;
-    /** Set once the machine is restored: only then may peers reach the engine. */
+    /** Set once the engine has started: only then may peers reach the engine. */
     private volatile @Nullable Watch watch;
 
     private final Set<String> hints = ConcurrentHashMap.newKeySet();
@@ -65,7 +65,7 @@ final class RatisReplica {
         void run() throws IOException;
     }
 
-    /** Stops the engine if one runs, changes the files, and starts again from the snapshot. */
+    /** Stops the engine if one runs, changes the files, and starts again from the snapshot or a bookmark. */
     private void restart(Step whileStopped) {
         if (closed) {
             return;
@@ -73,10 +73,10 @@ final class RatisReplica {
         try {
             stop();
             whileStopped.run();
-            Engine started = Engine.start(this, folder, snapshots, driver);
-            engine = started;
             long index = snapshots.last().index();
             driver.restore(index < 0 ? null : snapshots.filesOf(index), index);
+            Engine started = Engine.start(this, folder, snapshots, driver);
+            engine = started;
             snapshots.deleteOlder();
             watch = new Watch(started);
         } catch (IOException | RuntimeException e) {
@@ -206,6 +206,10 @@ final class RatisReplica {
             throw new RpcException(Kind.UNREACHABLE, group() + " is not open on " + host.node());
         }
         return running();
+    }
+
+    Optional<ArchiveKeeper> archiveKeeper() {
+        return Optional.ofNullable(engine).map(Engine::archiveKeeper);
     }
 
     Optional<Report> report() {

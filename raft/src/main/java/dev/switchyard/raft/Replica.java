@@ -5,6 +5,7 @@ import dev.switchyard.protocol.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** This node's copy of one group's log. Any thread may call it. */
@@ -36,6 +37,14 @@ public interface Replica {
     interface SnapshotWriter {
         void writeTo(Path folder) throws IOException;
     }
+
+    /**
+     * Notes, in the background, what the machine needs to go on after an applied index at this replica's next start. The
+     * log before it stays readable, but a start no longer reads it. A bookmark may be lost at any time.
+     *
+     * @param wanted the indexes of the earlier bookmarks to keep
+     */
+    CompletableFuture<Void> bookmark(long index, Bytes state, Set<Long> wanted);
 
     /** On the leader: moves the group to these three nodes, one of which may be new. Safe to repeat. */
     CompletableFuture<Void> moveTo(List<String> nodes);

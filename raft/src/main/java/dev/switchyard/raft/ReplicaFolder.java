@@ -42,6 +42,16 @@ record ReplicaFolder(Path path, GroupId group) {
     private void deleteData() throws IOException {
         Disk.delete(storage());
         Disk.delete(snapshots());
+        Disk.delete(archive());
+        Disk.delete(bookmarks());
+    }
+
+    Path archive() {
+        return path.resolve("archive");
+    }
+
+    Path bookmarks() {
+        return path.resolve("bookmarks");
     }
 
     Path snapshots() {
@@ -58,8 +68,7 @@ record ReplicaFolder(Path path, GroupId group) {
     }
 
     /** Sets the two files that Ratis keeps beside the log, neither of which has a checksum. */
-    void prepare(@Nullable Manifest snapshot) throws IOException {
-        Disk.createFolder(segments());
+    void prepare(Bookmarks.@Nullable Bookmark start) throws IOException {
         Path termAndVote = segments().resolve("raft-meta");
         String stored = Files.exists(termAndVote) ? new String(Files.readAllBytes(termAndVote), UTF_8) : "";
         if (!stored.matches("(?s)(?=.*(^|\n)term=\\d{1,18}\n)(?=.*(^|\n)votedFor=)(?!.*\\\\u)[\\s\\p{Graph}]*")) {
@@ -67,10 +76,10 @@ record ReplicaFolder(Path path, GroupId group) {
             Disk.replace(termAndVote, Bytes.of("term=0\nvotedFor=\n".getBytes(UTF_8)));
         }
         Path configuration = segments().resolve("raft-meta.conf");
-        if (snapshot == null) {
+        if (start == null) {
             Files.deleteIfExists(configuration);
         } else {
-            Disk.replace(configuration, Bytes.of(snapshot.configuration()));
+            Disk.replace(configuration, Wire.encode(start.configuration()));
         }
     }
 }

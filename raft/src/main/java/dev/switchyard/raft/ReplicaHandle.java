@@ -62,6 +62,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public CompletableFuture<Void> bookmark(long index, Bytes state, Set<Long> wanted) {
+        return replica.host().runInBackground(() -> replica.keeper().bookmark(index, state, wanted));
+    }
+
+    @Override
     public synchronized CompletableFuture<Void> moveTo(List<String> nodes) {
         Set<String> target = Set.copyOf(nodes);
         if (target.size() != 3 || nodes.size() != 3) {

@@ -3,6 +3,7 @@ package dev.switchyard.raft;
 import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica's log drives. Calls come one at a time. A call that throws stops the process. */
@@ -14,6 +15,17 @@ public interface ReplicatedMachine {
      * @param snapshot a folder that {@link Replica#trim} was given, or null with index -1 for the start of the log
      */
     void restore(@Nullable Path snapshot, long index) throws IOException;
+
+    /**
+     * Follows {@link #restore}, and lets the machine skip the log up to one of its own bookmarks. If the log turns out not
+     * to reach that one, the call comes again with fewer, and must then undo what the last one did.
+     *
+     * @param bookmarks those of {@link Replica#bookmark} that survive, oldest first
+     * @return the index of the one that it goes on from, or -1 to go on from the snapshot
+     */
+    default long resume(List<Replica.Entry> bookmarks) {
+        return -1;
+    }
 
     /** A committed entry, in log order. Indexes have gaps where the log holds entries of its own. */
     void apply(long index, Bytes entry);

@@ -8,6 +8,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -33,6 +34,21 @@ final class SegmentReader implements AutoCloseable {
         input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
         headed = Arrays.equals(input.readNBytes(HEADER.length), HEADER);
         goodBytes = HEADER.length;
+    }
+
+    static byte[] header() {
+        return HEADER.clone();
+    }
+
+    /** An entry as a file holds it. */
+    static byte[] framed(LogEntryProto entry) {
+        Encoder out = new Encoder().putBytes(Wire.encode(entry));
+        CRC32C crc = new CRC32C();
+        crc.update(out.array(), 0, out.size());
+        return ByteBuffer.allocate(out.size() + Integer.BYTES)
+                .put(out.array(), 0, out.size())
+                .putInt((int) crc.getValue())
+                .array();
     }
 
     /** The next entry; null at the end of the file or at the first damage. */

@@ -4,6 +4,9 @@ import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,7 +14,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes a replica's snapshots, serves them to its peers, and takes one from its leader when its log is too short. */
+/** Makes a replica's snapshots and bookmarks, serves its snapshot to peers, and takes its leader's when its log is too short. */
 final class SnapshotKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotKeeper.class);
 
@@ -30,7 +33,7 @@ final class SnapshotKeeper {
         if (index > engine.machine().readableIndex()) {
             throw new IllegalArgumentException("entry " + index + " has not been applied");
         }
-        Position last = Position.of(engine.division().getRaftLog().getTermIndex(index));
+        Position last = engine.requirePosition(index);
         LogEntryProto configuration = engine.machine().configurationAt(index);
         Path draft = engine.snapshots().newDraft();
         try {
@@ -51,11 +54,50 @@ final class SnapshotKeeper {
                 snapshots.publish(draft, manifest, false);
                 if (!snapshots.isBeingCopied()) {
                     engine.division().getRaftLog().purge(snapshots.last().index());
+                    engine.stored().archive().dropThrough(snapshots.last().index());
                     snapshots.deleteOlder();
                 }
             });
         } finally {
             Disk.delete(draft);
+        }
+    }
+
+    /** Blocks. */
+    synchronized void bookmark(long index, Bytes state, Set<Long> wanted) throws IOException {
+        Engine engine = replica.running();
+        if (index > engine.machine().readableIndex()) {
+            throw new IllegalArgumentException("entry " + index + " has not been applied");
+        }
+        replica.whileRunning(engine, () -> {
+            Bookmarks bookmarks = engine.stored().bookmarks();
+            bookmarks.write(new Bookmarks.Bookmark(
+                    engine.requirePosition(index), engine.machine().configurationAt(index), state));
+            bookmarks.thin(index, wanted);
+            if (!engine.snapshots().isBeingCopied()) {
+                archiveBefore(engine, index);
+            }
+        });
+    }
+
+    /** What Ratis still caches stays with it, so that followers that are a little behind are served from memory. */
+    private static void archiveBefore(Engine engine, long index) throws IOException {
+        StoredLog stored = engine.stored();
+        long after =
+                Math.max(engine.snapshots().last().index(), stored.archive().lastIndex());
+        long before = Math.min(index, stored.recent().cachedFrom());
+        List<Archive.Filed> closed = new ArrayList<>();
+        for (LogFile file : stored.recent().segments()) {
+            // A listing can miss a file that is being renamed, and the archive must have no gap.
+            if (file.holds(after + 1) && file.last() < before) {
+                closed.add(new Archive.Filed(
+                        file, engine.requirePosition(file.last()).term()));
+                after = file.last();
+            }
+        }
+        if (!closed.isEmpty()) {
+            stored.archive().add(closed);
+            engine.division().getRaftLog().purge(after);
         }
     }
 

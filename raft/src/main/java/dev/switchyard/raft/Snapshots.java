@@ -138,10 +138,12 @@ final class Snapshots {
     }
 
     /** The second half of installing a leader's snapshot, which a crash may have put off. */
-    void dropReplacedLog(LogFolder log) throws IOException {
+    void dropReplacedLog(ReplicaFolder replica) throws IOException {
         Path snapshot = pathOf(last().index());
         if (Files.exists(snapshot.resolve(REPLACES_LOG))) {
-            log.dropEntries();
+            new LogFolder(replica.segments()).dropEntries();
+            Disk.delete(replica.archive());
+            Disk.sync(replica.path());
             Files.delete(snapshot.resolve(REPLACES_LOG));
             Disk.sync(snapshot);
         }

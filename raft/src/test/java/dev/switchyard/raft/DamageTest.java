@@ -66,13 +66,13 @@ class DamageTest {
         return Snapshots.filesIn(Disk.list(folder.snapshots()).get(0)).resolve("bulk");
     }
 
-    private static void flip(Path file) throws IOException {
+    static void flip(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         bytes[bytes.length / 2] ^= 4;
         Files.write(file, bytes);
     }
 
-    private static void halve(Path file) throws IOException {
+    static void halve(Path file) throws IOException {
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
     }
 

@@ -7,9 +7,12 @@ import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,6 +22,9 @@ final class ListMachine implements ReplicatedMachine {
 
     final Replica replica;
     private final NavigableMap<Long, String> entries = new TreeMap<>();
+    private final Set<Long> bookmarks = new HashSet<>();
+    private List<String> restored = List.of();
+    volatile int applied;
     volatile boolean leading;
     volatile boolean removed;
 
@@ -39,13 +45,19 @@ final class ListMachine implements ReplicatedMachine {
 
     @Override
     public synchronized void restore(Path snapshot, long index) throws IOException {
+        restored = snapshot == null ? List.of() : Files.readAllLines(snapshot.resolve(FILE));
+    }
+
+    @Override
+    public synchronized long resume(List<Replica.Entry> stored) {
+        Replica.Entry newest = stored.isEmpty() ? null : stored.get(stored.size() - 1);
         entries.clear();
-        if (snapshot != null) {
-            for (String line : Files.readAllLines(snapshot.resolve(FILE))) {
-                entries.put(
-                        Long.parseLong(line.substring(0, line.indexOf(' '))), line.substring(line.indexOf(' ') + 1));
-            }
+        for (String line : newest == null
+                ? restored
+                : new String(newest.bytes().copy(), UTF_8).lines().toList()) {
+            entries.put(Long.parseLong(line.substring(0, line.indexOf(' '))), line.substring(line.indexOf(' ') + 1));
         }
+        return newest == null ? -1 : newest.index();
     }
 
     @Override
@@ -55,6 +67,7 @@ final class ListMachine implements ReplicatedMachine {
             throw new IllegalStateException("poisoned");
         }
         entries.put(index, textOf(entry));
+        applied++;
     }
 
     @Override
@@ -72,12 +85,34 @@ final class ListMachine implements ReplicatedMachine {
         return List.copyOf(entries.values());
     }
 
+    /** The texts in the replica's log, which must not be trimmed. */
+    List<String> readBack() throws IOException {
+        List<String> read = new ArrayList<>();
+        for (var batch = replica.read(0, 500_000);
+                !batch.isEmpty();
+                batch = replica.read(batch.get(batch.size() - 1).index() + 1, 500_000)) {
+            batch.forEach(entry -> read.add(textOf(entry.bytes())));
+        }
+        return read;
+    }
+
+    private List<String> linesThrough(long index) {
+        return entries.headMap(index, true).entrySet().stream()
+                .map(entry -> entry.getKey() + " " + entry.getValue())
+                .toList();
+    }
+
+    synchronized CompletableFuture<Void> bookmark() {
+        long index = entries.lastKey();
+        bookmarks.add(index);
+        Bytes state = Bytes.of(String.join("\n", linesThrough(index)).getBytes(UTF_8));
+        return replica.bookmark(index, state, Set.copyOf(bookmarks));
+    }
+
     /** Trims all but the last few entries. */
     synchronized CompletableFuture<Void> trimKeeping(int count) {
         long index = List.copyOf(entries.keySet()).get(entries.size() - 1 - count);
-        List<String> lines = entries.headMap(index, true).entrySet().stream()
-                .map(entry -> entry.getKey() + " " + entry.getValue())
-                .toList();
+        List<String> lines = linesThrough(index);
         return replica.trim(index, folder -> {
             Files.write(folder.resolve(FILE), lines);
             Files.write(folder.resolve("bulk"), new byte[2_500_000]);

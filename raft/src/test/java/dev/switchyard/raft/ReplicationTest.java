@@ -26,14 +26,8 @@ class ReplicationTest {
             hosts.append(5, 0);
             hosts.assertAllHeldBy(ABC);
             for (String name : ABC) {
-                List<String> read = new ArrayList<>();
-                Replica replica = hosts.machine(name).replica;
-                for (var batch = replica.read(0, 500_000);
-                        !batch.isEmpty();
-                        batch = replica.read(batch.get(batch.size() - 1).index() + 1, 500_000)) {
-                    batch.forEach(entry -> read.add(ListMachine.textOf(entry.bytes())));
-                }
-                assertThat(read).isEqualTo(hosts.machine(name).texts());
+                assertThat(hosts.machine(name).readBack())
+                        .isEqualTo(hosts.machine(name).texts());
             }
         }
     }

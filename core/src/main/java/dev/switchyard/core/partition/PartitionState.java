@@ -10,6 +10,8 @@ import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +30,36 @@ public final class PartitionState {
     private @Nullable PartitionLeader leader;
     private long keepThrough;
     private long trimS;
+    private long lastEventsIndex;
+    private @Nullable Bookmark bookmark;
 
     public PartitionState(Settings settings, IdentityKey key, IdentityStore identities, Checkpoint from) {
+        this(settings, key, identities, from, List.of());
+    }
+
+    /** Goes on from the newest of the bookmarks, given oldest first, whose identities the store has; else from the snapshot. */
+    public PartitionState(
+            Settings settings,
+            IdentityKey key,
+            IdentityStore identities,
+            Checkpoint snapshot,
+            List<Bookmark> bookmarks) {
         this.settings = settings;
         this.key = key;
         this.identities = identities;
+        checkpoints.add(snapshot);
+        lastEventsIndex = snapshot.index();
+        for (Bookmark passed : bookmarks) {
+            if (identities.covers(passed.lastEventsIndex())) {
+                checkpoints.add(passed.checkpoint());
+                lastEventsIndex = passed.lastEventsIndex();
+            }
+        }
+        Checkpoint from = checkpoints.get(checkpoints.size() - 1);
+        if (from.index() > snapshot.index()) {
+            identities.closeGeneration(from.index(), 0);
+        }
         reader = new LogReader(settings, from);
-        checkpoints.add(from);
     }
 
     public void apply(long index, Bytes bytes) {
@@ -58,6 +83,9 @@ public final class PartitionState {
     }
 
     private void remember(long index, Batch batch) {
+        if (!batch.events().events().isEmpty() || !batch.parked().isEmpty()) {
+            lastEventsIndex = index;
+        }
         if (identities.covers(index)) {
             return;
         }
@@ -74,8 +102,9 @@ public final class PartitionState {
         identities.closeGeneration(index, keepThrough);
         identities.forget(reader.served());
         keepThrough = 0;
-        checkpoints.add(reader.checkpoint());
-        if (checkpoints.size() > MAX_CHECKPOINTS) {
+        bookmark = new Bookmark(lastEventsIndex, reader.checkpoint());
+        checkpoints.add(bookmark.checkpoint());
+        while (checkpoints.size() > MAX_CHECKPOINTS) {
             // Each holds on to its parked events. Starting from an older one only costs replay.
             int densest = IntStream.range(1, checkpoints.size() - DENSE_CHECKPOINTS)
                     .boxed()
@@ -84,6 +113,17 @@ public final class PartitionState {
                     .orElseThrow();
             checkpoints.remove(densest);
         }
+    }
+
+    /** The newest checkpoint, once. */
+    public @Nullable Bookmark takeBookmark() {
+        Bookmark taken = bookmark;
+        bookmark = null;
+        return taken;
+    }
+
+    public Set<Long> checkpointIndexes() {
+        return checkpoints.stream().map(Checkpoint::index).collect(Collectors.toSet());
     }
 
     /** Where to start reading to make every commit after that log time; null if that part is trimmed. */

@@ -1,5 +1,6 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.worker.Task;
@@ -14,9 +15,12 @@ import dev.switchyard.storage.identity.DiskIdentityStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionMachine implements ReplicatedMachine {
     private static final String CHECKPOINT_FILE = "checkpoint";
 
-    private record Open(PartitionState state, DiskIdentityStore identities) {}
+    private record Open(PartitionState state, DiskIdentityStore identities, Checkpoint snapshot) {}
 
     private final int partition;
     private final Path folder;
@@ -60,7 +64,22 @@ final class PartitionMachine implements ReplicatedMachine {
                 ? Checkpoint.START
                 : Checkpoint.decode(Bytes.of(Files.readAllBytes(snapshot.resolve(CHECKPOINT_FILE))));
         DiskIdentityStore store = DiskIdentityStore.open(folder, snapshot, index, node.background());
-        loop.await(() -> open = new Open(new PartitionState(node.settings(), node.key(), store, from), store));
+        loop.await(() -> open = new Open(new PartitionState(node.settings(), node.key(), store, from), store, from));
+    }
+
+    @Override
+    public long resume(List<Replica.Entry> stored) {
+        List<Bookmark> bookmarks =
+                stored.stream().map(entry -> Bookmark.decode(entry.bytes())).toList();
+        AtomicLong index = new AtomicLong();
+        loop.await(() -> {
+            Open restored = Objects.requireNonNull(open);
+            PartitionState state =
+                    new PartitionState(node.settings(), node.key(), restored.identities, restored.snapshot, bookmarks);
+            open = new Open(state, restored.identities, restored.snapshot);
+            index.set(state.index() > restored.snapshot.index() ? state.index() : -1);
+        });
+        return index.get();
     }
 
     @Override
@@ -75,16 +94,34 @@ final class PartitionMachine implements ReplicatedMachine {
             }
             identities = current.identities.size();
             identityBytes = current.identities.memoryBytes();
+            bookmarkIfDue(current);
             trimIfDue(current);
         });
+    }
+
+    private void bookmarkIfDue(Open current) {
+        Bookmark bookmark = current.state.takeBookmark();
+        if (bookmark != null) {
+            soon(() -> {
+                Set<Long> wanted = current.state.checkpointIndexes();
+                // A replay passes many in a moment, and keeps few of them.
+                if (current.equals(open)
+                        && wanted.contains(bookmark.checkpoint().index())) {
+                    replica.bookmark(bookmark.checkpoint().index(), bookmark.encode(), wanted);
+                }
+            });
+        }
+    }
+
+    /** Every replica's work on files falls due at the same tick, and together their syncs would hold up the logs. */
+    private void soon(Runnable task) {
+        loop.after(ThreadLocalRandom.current().nextLong(node.settings().flushS() * 1000), task);
     }
 
     private void trimIfDue(Open current) {
         Checkpoint point = current.state.takeTrimPoint(2 * node.settings().flushS());
         if (point != null) {
-            // Every replica's trim falls due at the same tick, and together their syncs would hold up the logs.
-            long delayMs = ThreadLocalRandom.current().nextLong(node.settings().flushS() * 1000);
-            loop.after(delayMs, () -> verifyAndTrim(current, point));
+            soon(() -> verifyAndTrim(current, point));
         }
     }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -84,7 +85,8 @@ final class SegmentWriter implements AutoCloseable {
             return; // The folder may belong to another store by now.
         }
         if (!toDelete.isEmpty()) {
-            new Extent(forgottenThrough, 0).write(folder);
+            // Were the files gone and this lost, a start would take them for missing and replay the whole log.
+            new Extent(forgottenThrough, 0).write(folder, StandardOpenOption.DSYNC);
         }
         for (Segment segment = toDelete.peek(); segment != null; segment = toDelete.peek()) {
             Files.deleteIfExists(segment.file());

@@ -1,0 +1,60 @@
+package dev.switchyard.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class RestartTest {
+    private static final int TENANTS = 50;
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.of(3, Settings.of(List.of(2L), 900, 5, 1, 1));
+
+    @Test
+    void nodesThatSkippedOldLogStillKnowItsIdentitiesAndCanAuditIt() {
+        HttpUser user = new HttpUser(CLUSTER.api());
+        long sentS = user.sendNow("early", TENANTS);
+        Window window = Window.containing(2, sentS);
+        JsonNode totals = user.get(window, "?wait=20s").get("totals");
+
+        // Each term starts a new log file, and the last two are never archived.
+        restartAll();
+        restartAll();
+        for (String node : CLUSTER.local().names()) {
+            Path archive = CLUSTER.local().data(node).resolve("logs/partition-0/archive");
+            TestCluster.await(node + " has archived its first log file", () -> hasFiles(archive));
+        }
+        restartAll();
+
+        Instant sent = Instant.ofEpochSecond(sentS);
+        assertThat(user.send(HttpUser.events("early", TENANTS, sent))).containsOnly("duplicate");
+        user.get(Window.containing(2, user.sendNow("later", TENANTS)), "?wait=20s");
+        assertThat(user.get(window, "").get("totals")).hasSize(TENANTS).isEqualTo(totals);
+        JsonNode audit = CLUSTER.done("audit", "2s", Instant.ofEpochSecond(window.startS()));
+        assertThat(audit.path("rows").asInt()).isEqualTo(TENANTS);
+        assertThat(audit.path("differences")).isEmpty();
+    }
+
+    private static void restartAll() {
+        CLUSTER.local().killAll();
+        CLUSTER.local().up();
+    }
+
+    private static boolean hasFiles(Path folder) {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.findAny().isPresent();
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
