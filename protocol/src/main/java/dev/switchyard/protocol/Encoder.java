@@ -76,7 +76,7 @@ public final class Encoder {
     }
 
     public Encoder putBytes(byte[] source, int offset, int length) {
-        return putVarint(length).putRaw(source, offset, length);
+        return (length < 0x80 ? putByte(length) : putVarint(length)).putRaw(source, offset, length);
     }
 
     public Encoder putBytes(Bytes bytes) {

@@ -3,7 +3,6 @@ package dev.switchyard.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.UUID;
 
 /**
@@ -33,15 +32,7 @@ public final class EventFormat {
     static final int UUID_CHARS = 36;
 
     private static final long MAX_SECONDS = Long.MAX_VALUE / NANOS_PER_SECOND - 1;
-    private static final byte[] HEX = new byte[256];
-    private static final int[] UUID_PAIRS = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
-
-    static {
-        Arrays.fill(HEX, (byte) -1);
-        for (int digit = 0; digit < 16; digit++) {
-            HEX[Character.forDigit(digit, 16)] = (byte) digit;
-        }
-    }
+    private static final long ONES = 0x0101010101010101L;
 
     private EventFormat() {}
 
@@ -61,14 +52,17 @@ public final class EventFormat {
 
     /** The id must not be empty. */
     public static void writeId(Encoder out, byte[] id, int offset, int length) {
-        if (!isUuid(id, offset, length)) {
-            out.putBytes(id, offset, length);
-            return;
+        if (hasUuidDashes(id, offset, length)) {
+            long first = hex(Decoder.fixedAt(id, offset));
+            long second = hex(aroundDash(id, offset + 13));
+            long third = hex(aroundDash(id, offset + 23));
+            long fourth = hex(Decoder.fixedAt(id, offset + 28));
+            if ((first | second | third | fourth) >= 0) {
+                out.putByte(0).putFixed(first | second << 32).putFixed(third | fourth << 32);
+                return;
+            }
         }
-        out.putByte(0);
-        for (int pair : UUID_PAIRS) {
-            out.putByte(hexPair(id, offset + pair));
-        }
+        out.putBytes(id, offset, length);
     }
 
     /** The same bytes as for the UUID's text. */
@@ -86,21 +80,35 @@ public final class EventFormat {
     }
 
     static boolean isUuid(byte[] id, int at, int length) {
-        if (length != UUID_CHARS
-                || id[at + 8] != '-'
-                || id[at + 13] != '-'
-                || id[at + 18] != '-'
-                || id[at + 23] != '-') {
-            return false;
-        }
-        int all = 0;
-        for (int pair : UUID_PAIRS) {
-            all |= hexPair(id, at + pair);
-        }
-        return all >= 0;
+        return hasUuidDashes(id, at, length)
+                && (hex(Decoder.fixedAt(id, at))
+                                | hex(aroundDash(id, at + 13))
+                                | hex(aroundDash(id, at + 23))
+                                | hex(Decoder.fixedAt(id, at + 28)))
+                        >= 0;
     }
 
-    private static int hexPair(byte[] text, int at) {
-        return (HEX[text[at] & 0xFF] << 4) | HEX[text[at + 1] & 0xFF];
+    private static boolean hasUuidDashes(byte[] id, int at, int length) {
+        return length == UUID_CHARS
+                && id[at + 8] == '-'
+                && id[at + 13] == '-'
+                && id[at + 18] == '-'
+                && id[at + 23] == '-';
+    }
+
+    /** The four characters on each side of a dash. */
+    private static long aroundDash(byte[] id, int dash) {
+        return (Decoder.fixedAt(id, dash - 4) & 0xFFFFFFFFL) | Decoder.fixedAt(id, dash + 1) << 32;
+    }
+
+    /** The four bytes that eight lower-case hex digits spell, both with the first lowest; or -1 for any other text. */
+    private static long hex(long text) {
+        long letters = (text >>> 6) & ONES;
+        long digits = ((text & ONES * 0x0F) + letters * 9) & ONES * 0x0F;
+        // Only the right characters come back when the digits are spelled again.
+        long spelled = digits + ONES * '0' + (((digits + ONES * 6) >>> 4) & ONES) * ('a' - '0' - 10);
+        long pairs = (digits << 4 | digits >>> 8) & 0x00FF00FF00FF00FFL;
+        long quads = (pairs | pairs >>> 8) & 0x0000FFFF0000FFFFL;
+        return spelled == text ? (quads | quads >>> 16) & 0xFFFFFFFFL : -1;
     }
 }

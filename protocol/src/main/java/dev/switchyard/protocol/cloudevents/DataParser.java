@@ -23,6 +23,10 @@ final class DataParser {
         this.draft = draft;
     }
 
+    static boolean isValue(Text key) {
+        return key.sameAs(VALUE);
+    }
+
     /** Reads the object that is next: its value, and a copy of its other members. */
     void readObject(JsonScanner json) {
         int outer = json.keys().open();
@@ -33,7 +37,7 @@ final class DataParser {
             if (!json.keys().add(json.text)) {
                 json.flagRepeatedKey();
             }
-            if (json.text.sameAs(VALUE)) {
+            if (isValue(json.text)) {
                 readValue(json);
             } else {
                 json.skip(DEPTH + 1);

@@ -26,6 +26,11 @@ final class Decimals {
         if (length == 0 || length > Amount.MAX_NARROW_SCALE) {
             return false;
         }
+        long word = Text.wordOrLess(text, offset);
+        if (length <= Text.leadingDigits(word)) {
+            into.set(Text.number(word, length), 0);
+            return true;
+        }
         int end = offset + length;
         int first = text[offset] == '-' ? offset + 1 : offset;
         int point = -1;

@@ -6,6 +6,7 @@ import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import java.time.DateTimeException;
 import org.jspecify.annotations.Nullable;
 
 /** One event as its attributes arrive, in any order. Reused, so that a valid event allocates nothing. */
@@ -16,12 +17,29 @@ final class EventDraft {
     final Text meter = new Text();
     final Text source = new Text();
     final Text id = new Text();
+    final Text scratch = new Text();
     final Amount value = new Amount();
     /** The members of {@code rest} and of its {@code data}, each followed by a comma. */
     final Encoder attributes = new Encoder();
 
     final Encoder data = new Encoder();
-    long timeNanos;
+    private final Rfc3339 times = new Rfc3339();
+    private long timeNanos;
+
+    static boolean isName(Text name) {
+        return name.length > 0 && name.length <= EventFormat.MAX_NAME_BYTES;
+    }
+
+    /** Returns what is wrong with the text, or null once the time is set. */
+    @Nullable
+    String readTime(Text text) {
+        try {
+            timeNanos = times.nanos(text);
+            return null;
+        } catch (DateTimeException e) {
+            return "'time' " + e.getMessage();
+        }
+    }
 
     void clear() {
         value.setAbsent();

@@ -2,7 +2,6 @@ package dev.switchyard.protocol.cloudevents;
 
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
-import java.time.DateTimeException;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ final class EventParser {
     private static final int DEPTH = 2;
 
     private final EventDraft draft = new EventDraft();
+    private final Stencils stencils = Stencils.ofThisThread();
     private final DataParser data = new DataParser(draft);
     /** A {@code data} that is a string, or {@code data_base64}. It is read last, when its content type is known. */
     private final Text wrapped = new Text();
@@ -36,6 +36,11 @@ final class EventParser {
             json.takeFlaw();
             return "an event must be a JSON object";
         }
+        return json.readWith(stencils, draft) ? draft.finish(run) : parse(json, run);
+    }
+
+    private @Nullable String parse(JsonScanner json, Encoder run) {
+        int from = json.position();
         draft.clear();
         declared = DataParser.Declared.NOTHING;
         hasWrapped = false;
@@ -50,6 +55,9 @@ final class EventParser {
             json.flag(readWrapped());
         }
         String flaw = json.takeFlaw();
+        if (flaw == null && !hasWrapped) {
+            stencils.learn(json.since(from), declared == DataParser.Declared.OTHER);
+        }
         return flaw != null ? flaw : draft.finish(run);
     }
 
@@ -104,7 +112,7 @@ final class EventParser {
             case SOURCE -> readName(json, attribute, draft.source);
             case SUBJECT -> readName(json, attribute, draft.tenant);
             case TYPE -> readName(json, attribute, draft.meter);
-            case TIME -> readTime(json);
+            case TIME -> json.flag(draft.readTime(json.text));
             case SPECVERSION -> {
                 if (!json.text.sameAs(SPEC_VERSION)) {
                     json.flag("'specversion' is " + json.text.quoted() + "; only 1.0 is understood");
@@ -124,17 +132,9 @@ final class EventParser {
 
     private static void readName(JsonScanner json, Attribute attribute, Text name) {
         name.set(json.text);
-        if (name.length == 0 || name.length > EventFormat.MAX_NAME_BYTES) {
+        if (!EventDraft.isName(name)) {
             json.flag(attribute
                     + (name.length == 0 ? " is empty" : " is longer than " + EventFormat.MAX_NAME_BYTES + " bytes"));
-        }
-    }
-
-    private void readTime(JsonScanner json) {
-        try {
-            draft.timeNanos = Rfc3339.nanos(json.text);
-        } catch (DateTimeException e) {
-            json.flag("'time' " + e.getMessage());
         }
     }
 

@@ -52,6 +52,18 @@ final class JsonScanner {
         return at;
     }
 
+    /** The source from an earlier position up to here. */
+    Bytes since(int position) {
+        return new Bytes(array, position, at - position);
+    }
+
+    /** Reads the event that is next into the draft, if a stencil fits it. */
+    boolean readWith(Stencils stencils, EventDraft draft) {
+        int eventEnd = stencils.read(array, at, end, draft);
+        at = Math.max(at, eventEnd);
+        return eventEnd >= 0;
+    }
+
     /** Appends the source as it was spelled, from an earlier position up to here. */
     void copyFrom(int position, Encoder out) {
         out.putRaw(array, position, at - position);
@@ -111,7 +123,7 @@ final class JsonScanner {
     /** Reads the string that is next into {@link #text}. */
     void string() {
         int from = at + 1;
-        int stop = nextSpecial(from);
+        int stop = nextSpecial(array, from, end);
         if (stop < end && array[stop] == '"') {
             text.set(array, from, stop - from);
             at = stop + 1;
@@ -123,9 +135,7 @@ final class JsonScanner {
     /** Reads a number, {@code true}, {@code false} or {@code null} into {@link #text}. */
     void literal() {
         int from = at;
-        while (at < end && Literals.isPart(array[at])) {
-            at++;
-        }
+        at = Literals.end(array, from, end);
         if (at == from) {
             throw broken("a value");
         }
@@ -185,7 +195,7 @@ final class JsonScanner {
     }
 
     /** The first quote, backslash, control character or byte outside ASCII, looking at eight bytes at a time. */
-    private int nextSpecial(int from) {
+    static int nextSpecial(byte[] array, int from, int end) {
         int next = from;
         for (; next <= end - Long.BYTES; next += Long.BYTES) {
             long word = Text.word(array, next);

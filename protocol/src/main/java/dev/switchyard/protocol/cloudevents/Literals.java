@@ -1,5 +1,7 @@
 package dev.switchyard.protocol.cloudevents;
 
+import java.util.Arrays;
+
 /** The JSON values that have no quotes or brackets. */
 final class Literals {
     private static final Text NULL = Text.of("null");
@@ -12,19 +14,37 @@ final class Literals {
 
     private Literals() {}
 
+    /** Where the literal that starts here ends. */
+    static int end(byte[] array, int from, int end) {
+        int at = from;
+        while (at < end && isPart(array[at])) {
+            at++;
+        }
+        return at;
+    }
+
     /** Takes in what encoders write by mistake, such as {@code NaN}, {@code -Infinity} and {@code None}. */
-    static boolean isPart(byte b) {
+    private static boolean isPart(byte b) {
         return Text.isDigit(b) || ((b | 0x20) >= 'a' && (b | 0x20) <= 'z') || b == '.' || b == '-' || b == '+';
     }
 
     static boolean isValid(Text text) {
-        return isNumber(text) || text.sameAs(NULL) || text.sameAs(TRUE) || text.sameAs(FALSE);
+        return numberEnd(text.array, text.offset, text.end()) == text.end()
+                || text.sameAs(NULL)
+                || text.sameAs(TRUE)
+                || text.sameAs(FALSE);
     }
 
-    private static boolean isNumber(Text text) {
-        byte[] array = text.array;
-        int end = text.end();
-        int whole = array[text.offset] == '-' ? text.offset + 1 : text.offset;
+    /** Where the true or false that starts here ends, or -1. */
+    static int booleanEnd(byte[] array, int from, int end) {
+        Text expected = from < end && array[from] == 't' ? TRUE : FALSE;
+        int to = from + expected.length;
+        return to <= end && Arrays.equals(array, from, to, expected.array, 0, expected.length) ? to : -1;
+    }
+
+    /** Where the number that starts here ends, or -1. */
+    static int numberEnd(byte[] array, int from, int end) {
+        int whole = from < end && array[from] == '-' ? from + 1 : from;
         int at = digitsEnd(array, whole, end);
         boolean valid = at > whole && (array[whole] != '0' || at == whole + 1);
         if (at < end && array[at] == '.') {
@@ -37,14 +57,16 @@ final class Literals {
             at = digitsEnd(array, exponent, end);
             valid &= at > exponent && at - exponent <= MAX_EXPONENT_DIGITS;
         }
-        return valid && at == end && text.length <= MAX_NUMBER_BYTES;
+        return valid && at - from <= MAX_NUMBER_BYTES ? at : -1;
     }
 
     private static int digitsEnd(byte[] array, int from, int end) {
         int at = from;
-        while (at < end && Text.isDigit(array[at])) {
-            at++;
-        }
-        return at;
+        int digits;
+        do {
+            digits = Text.leadingDigits(Text.wordOrLess(array, at));
+            at += digits;
+        } while (digits == Long.BYTES && at < end);
+        return Math.min(at, end);
     }
 }

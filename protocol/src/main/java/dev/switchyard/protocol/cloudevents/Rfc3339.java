@@ -12,15 +12,23 @@ import java.time.LocalDate;
 public final class Rfc3339 {
     private static final String SHAPE = "is not an RFC 3339 time such as 2027-01-04T10:05:59Z";
     private static final int MINUTES_END = "2027-01-04T10:05".length();
+    private static final int[] NANOS_BY_DIGITS = {0, 100_000_000, 10_000_000, 1_000_000, 100_000, 10_000, 1000, 100, 10
+    };
 
-    private Rfc3339() {}
+    /** The text of the last minute read, which the next time nearly always shares. */
+    private long minuteHead;
+
+    private long minuteTail;
+    private long minuteS = Long.MIN_VALUE;
+
+    Rfc3339() {}
 
     /** Throws {@link DateTimeException}, with a message that names the cause. */
     public static Instant parse(String text) {
-        return Instant.ofEpochSecond(0, nanos(Text.of(text)));
+        return Instant.ofEpochSecond(0, new Rfc3339().nanos(Text.of(text)));
     }
 
-    static long nanos(Text text) {
+    long nanos(Text text) {
         try {
             return read(text.array, text.offset, text.end());
         } catch (DateTimeException e) {
@@ -28,11 +36,15 @@ public final class Rfc3339 {
         }
     }
 
-    private static long read(byte[] text, int from, int end) {
-        require(end - from >= MINUTES_END && text[from + 4] == '-' && text[from + 7] == '-' && text[from + 13] == ':');
-        require(text[from + 10] == 'T' || text[from + 10] == 't' || text[from + 10] == ' ');
-        long minuteS =
-                epochDay(text, from) * 86_400 + pair(text, from + 11, 23) * 3600L + pair(text, from + 14, 59) * 60L;
+    private long read(byte[] text, int from, int end) {
+        require(end - from >= MINUTES_END);
+        long head = Text.word(text, from);
+        long tail = Text.word(text, from + Long.BYTES);
+        if (head != minuteHead || tail != minuteTail || minuteS == Long.MIN_VALUE) {
+            minuteS = readMinute(text, from);
+            minuteHead = head;
+            minuteTail = tail;
+        }
         int at = from + MINUTES_END;
         int second = 0;
         int nano = 0;
@@ -40,9 +52,12 @@ public final class Rfc3339 {
             second = pair(text, at + 1, 60);
             at += 3;
             if (end - at >= 2 && text[at] == '.' && Text.isDigit(text[at + 1])) {
-                at++;
+                long word = Text.wordOrLess(text, ++at);
+                int digits = Math.min(end - at, Text.leadingDigits(word));
+                nano = Text.number(word, digits) * NANOS_BY_DIGITS[digits];
+                at += digits;
                 // Digits past the ninth are dropped, never rounded: rounding could cross into the next window.
-                for (int unit = 100_000_000; at < end && Text.isDigit(text[at]); unit /= 10) {
+                for (int unit = 1; at < end && Text.isDigit(text[at]); unit = 0) {
                     nano += (text[at++] - '0') * unit;
                 }
             }
@@ -51,6 +66,12 @@ public final class Rfc3339 {
         return second == 60 // A leap second belongs to the minute that it ends.
                 ? EventFormat.nanos(utcMinuteS + 59, 999_999_999)
                 : EventFormat.nanos(utcMinuteS + second, nano);
+    }
+
+    private static long readMinute(byte[] text, int from) {
+        require(text[from + 4] == '-' && text[from + 7] == '-' && text[from + 13] == ':');
+        require(text[from + 10] == 'T' || text[from + 10] == 't' || text[from + 10] == ' ');
+        return epochDay(text, from) * 86_400 + pair(text, from + 11, 23) * 3600L + pair(text, from + 14, 59) * 60L;
     }
 
     private static long epochDay(byte[] text, int at) {

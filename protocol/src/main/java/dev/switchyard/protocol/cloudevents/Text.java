@@ -12,6 +12,7 @@ import java.util.Arrays;
 final class Text {
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ZEROS = 0x3030303030303030L;
     private static final int MAX_QUOTED_CHARS = 60;
 
     byte[] array = Bytes.EMPTY.array();
@@ -28,6 +29,34 @@ final class Text {
     /** Eight bytes, with the first one lowest. */
     static long word(byte[] array, int offset) {
         return (long) WORD.get(array, offset);
+    }
+
+    /** As {@link #word}, with zeros past the array's end. */
+    static long wordOrLess(byte[] array, int offset) {
+        return offset <= array.length - Long.BYTES ? word(array, offset) : lastBytes(array, offset);
+    }
+
+    private static long lastBytes(byte[] array, int offset) {
+        long word = 0;
+        for (int at = array.length - 1; at >= offset; at--) {
+            word = word << Byte.SIZE | (array[at] & 0xFF);
+        }
+        return word;
+    }
+
+    /** How many of a word's bytes are digits, before the first that is not. */
+    static int leadingDigits(long word) {
+        long values = word ^ ZEROS;
+        // A byte over 9 gets its high bit. A carry can mark only later bytes.
+        return Long.numberOfTrailingZeros((values | (values + 0x7676767676767676L)) & 0x8080808080808080L) / Byte.SIZE;
+    }
+
+    /** The number that a word's first 1 to 8 bytes spell, which must be digits. */
+    static int number(long word, int digits) {
+        long values = (word ^ ZEROS) << (Long.SIZE - digits * Byte.SIZE);
+        long pairs = (values * 10 + (values >>> 8)) & 0x00FF00FF00FF00FFL;
+        long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+        return (int) (quads * 10_000 + (quads >>> 32));
     }
 
     static boolean isSpace(byte b) {

@@ -23,9 +23,12 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +112,55 @@ class CloudEventsFuzzTest {
             valid += decoded.validCount();
         }
         assertThat(valid).isBetween(ROUNDS / 4, ROUNDS * 3 / 4);
+    }
+
+    @Test
+    void aStencilFitsOnlyEventsThatItReadsAsTheirTreesAre() {
+        int fitted = 0;
+        for (int round = 0; round < ROUNDS / 10; round++) {
+            String model = event().replaceAll("\\\\.|[^ -~]", "_");
+            Stencil stencil = StencilCutter.cut(Bytes.of(model.getBytes(UTF_8)), false);
+            for (int times = 0; times < 20; times++) {
+                byte[] event = damage(model, Math.min(times, 1 + times % 2));
+                EventDraft draft = new EventDraft();
+                int end = stencil.read(event, 0, event.length, draft);
+                assertThat(end > 0 || times > 0).as(model).isTrue();
+                if (end > 0) {
+                    Encoder run = new Encoder();
+                    assertThat(draft.finish(run)).isNull();
+                    assertThat(readings(new DecodedEvents(run.bytes(), 1, new TreeMap<>())))
+                            .as(() -> new String(event, UTF_8))
+                            .isEqualTo(reference(Arrays.copyOf(event, end)));
+                    fitted++;
+                }
+            }
+        }
+        assertThat(fitted).isGreaterThan(ROUNDS / 5);
+    }
+
+    @Test
+    void anIdIsPackedOnlyIfEachCharacterIsThatOfALowerCaseUuid() {
+        for (int at = 0; at < 36; at++) {
+            for (int character = 0; character < 256; character++) {
+                byte[] id = new UUID(random.nextLong(), random.nextLong())
+                        .toString()
+                        .getBytes(UTF_8);
+                id[at] = (byte) character;
+                String text = new String(id, UTF_8);
+                Encoder expected = new Encoder();
+                if (text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")) {
+                    UUID uuid = UUID.fromString(text);
+                    EventFormat.writeId(expected, uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
+                } else {
+                    expected.putBytes(Bytes.of(id));
+                }
+                Encoder written = new Encoder();
+                EventFormat.writeId(written, id, 0, id.length);
+                assertThat(written.bytes().copy())
+                        .as(text)
+                        .isEqualTo(expected.bytes().copy());
+            }
+        }
     }
 
     @Test
