@@ -13,6 +13,7 @@ import dev.switchyard.load.generate.Shape;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.RpcClient;
 import dev.switchyard.transport.Tls;
+import io.netty.handler.ssl.OpenSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -103,6 +104,12 @@ class TlsTest {
                         .via(via)
                         .connections(2)
                         .threads(0));
+    }
+
+    @Test
+    void aNodeLeavesNoHandshakeToTheJdk() {
+        assertThat(List.of(ownTls().server(), ownTls().mutualServer(), ownTls().mutualClient()))
+                .hasOnlyElementsOfType(OpenSslContext.class);
     }
 
     private static Tls ownTls() {

@@ -27,6 +27,12 @@ public final class RpcServer implements RpcRegistry, AutoCloseable {
     /** A connection with this much unsent is not read until its client has taken some. */
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(4 << 20, 8 << 20);
 
+    /** How many requests of the largest size may be partly received, on all connections together. */
+    static final int ARRIVING_REQUESTS = 16;
+    /** A client that stops within a request loses its connection after this long, and the request its room. */
+    private static final int STALL_S = 30;
+
+    private final ByteBudget arriving;
     private final EventLoopGroup loops;
     private final Predicate<String> tokens;
     private final int maxRequestBytes;
@@ -40,6 +46,7 @@ public final class RpcServer implements RpcRegistry, AutoCloseable {
         this.tokens = tokens;
         this.maxRequestBytes = maxRequestBytes;
         this.tls = tls;
+        arriving = new ByteBudget((long) ARRIVING_REQUESTS * maxRequestBytes);
     }
 
     @Override
@@ -82,8 +89,8 @@ public final class RpcServer implements RpcRegistry, AutoCloseable {
         }
         channel.pipeline()
                 .addLast(new FlushConsolidationHandler(64, true))
-                .addLast(new IdleStateHandler(0, 1, 0))
-                .addLast(new ServerConnection(handlers, tokens, maxRequestBytes));
+                .addLast(new IdleStateHandler(STALL_S, 1, 0))
+                .addLast(new ServerConnection(handlers, tokens, maxRequestBytes, arriving));
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.switchyard.transport.RpcException.Kind;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,14 +22,21 @@ final class ServerConnection extends FrameReader {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
     private static final int HELLO_TIMEOUT_S = 10;
     private static final int MAX_OPEN_CALLS = 65_536;
+    /** Needs no room, so that large requests cannot crowd out heartbeats and questions. */
+    private static final int SMALL_BYTES = 16 * 1024;
 
     private final Map<Integer, RpcHandler> handlers;
     private final Predicate<String> tokens;
     private final int maxRequestBytes;
+    private final ByteBudget arriving;
+    private int heldBytes;
+    private boolean crowdedOut;
     private @Nullable String token;
     private int openCalls;
 
-    ServerConnection(Map<Integer, RpcHandler> handlers, Predicate<String> tokens, int maxRequestBytes) {
+    ServerConnection(
+            Map<Integer, RpcHandler> handlers, Predicate<String> tokens, int maxRequestBytes, ByteBudget arriving) {
+        this.arriving = arriving;
         this.handlers = handlers;
         this.tokens = tokens;
         this.maxRequestBytes = maxRequestBytes;
@@ -37,7 +45,10 @@ final class ServerConnection extends FrameReader {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         var deadline = context.executor().schedule(() -> closeIfStranger(context), HELLO_TIMEOUT_S, TimeUnit.SECONDS);
-        context.channel().closeFuture().addListener(closed -> deadline.cancel(false));
+        context.channel().closeFuture().addListener(closed -> {
+            deadline.cancel(false);
+            giveRoom();
+        });
     }
 
     private void closeIfStranger(ChannelHandlerContext context) {
@@ -49,7 +60,7 @@ final class ServerConnection extends FrameReader {
     @Override
     boolean admits(ChannelHandlerContext context, int tag, int id, int length) {
         if (token != null) {
-            return length <= maxRequestBytes && tokens.test(token);
+            return length <= maxRequestBytes && tokens.test(token) && takeRoom(length);
         }
         if (tag != Frame.HELLO || length > Frame.MAX_HELLO_BYTES) {
             context.close();
@@ -58,12 +69,31 @@ final class ServerConnection extends FrameReader {
         return true;
     }
 
+    private boolean takeRoom(int length) {
+        if (length > SMALL_BYTES) {
+            crowdedOut = !arriving.tryTake(length);
+            heldBytes = crowdedOut ? 0 : length;
+        }
+        return !crowdedOut;
+    }
+
+    private void giveRoom() {
+        if (heldBytes > 0) {
+            arriving.give(heldBytes);
+            heldBytes = 0;
+        }
+    }
+
     @Override
     void onFrame(ChannelHandlerContext context, Frame frame) {
+        giveRoom();
         Bytes body = frame.body();
         RpcHandler handler = handlers.get(frame.tag());
         if (token == null) {
             greet(context, frame.id(), body == null ? "" : new String(body.array(), UTF_8));
+        } else if (crowdedOut) {
+            crowdedOut = false;
+            fail(context, frame.id(), Kind.UNREACHABLE, "too many large requests are arriving at this node");
         } else if (body == null && !tokens.test(token)) {
             fail(context, frame.id(), Kind.DENIED, "the token is no longer valid");
         } else if (body == null) {
@@ -132,7 +162,10 @@ final class ServerConnection extends FrameReader {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent
+        IdleState idle = event instanceof IdleStateEvent found ? found.state() : null;
+        if (idle == IdleState.READER_IDLE && heldBytes > 0) {
+            context.close();
+        } else if (idle == IdleState.WRITER_IDLE
                 && token != null
                 && context.channel().isWritable()) {
             context.writeAndFlush(Frame.encode(context.alloc(), Frame.ALIVE, 0), context.voidPromise());

@@ -3,23 +3,26 @@ package dev.switchyard.transport;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 
-/** TLS contexts from a folder that holds {@code ca.pem}, {@code node.pem} and {@code node.key} (PKCS#8). */
+/**
+ * TLS contexts from a folder that holds {@code ca.pem}, {@code node.pem} and {@code node.key} (PKCS#8). A node's own use
+ * BoringSSL: the JDK's handshakes cost so much that a rush of connections takes all of a small machine. A client's need
+ * no native library.
+ */
 public record Tls(Path folder) {
     /** For a port that takes any client. */
     public SslContext server() {
-        return build(SslContextBuilder.forServer(file("node.pem"), file("node.key")));
+        return build(serving());
     }
 
     /** For a port that takes only clients with a certificate from the cluster's authority. */
     public SslContext mutualServer() {
-        return build(SslContextBuilder.forServer(file("node.pem"), file("node.key"))
-                .trustManager(file("ca.pem"))
-                .clientAuth(ClientAuth.REQUIRE));
+        return build(serving().trustManager(file("ca.pem")).clientAuth(ClientAuth.REQUIRE));
     }
 
     /** For a client without a certificate. It needs only {@code ca.pem}. */
@@ -34,7 +37,13 @@ public record Tls(Path folder) {
 
     /** For a client that shows the node's certificate. */
     public SslContext mutualClient() {
-        return build(verifying(file("ca.pem")).keyManager(file("node.pem"), file("node.key")));
+        return build(verifying(file("ca.pem"))
+                .sslProvider(SslProvider.OPENSSL)
+                .keyManager(file("node.pem"), file("node.key")));
+    }
+
+    private SslContextBuilder serving() {
+        return SslContextBuilder.forServer(file("node.pem"), file("node.key")).sslProvider(SslProvider.OPENSSL);
     }
 
     private static SslContextBuilder verifying(File authority) {

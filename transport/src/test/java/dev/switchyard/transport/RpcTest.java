@@ -9,6 +9,7 @@ import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,31 @@ class RpcTest {
 
     private static Kind failureOf(CompletableFuture<Bytes> call) {
         return ((RpcException) call.handle((reply, failure) -> failure).join()).kind();
+    }
+
+    @Test
+    void requestsThatArePartlySentHoldBoundedMemoryAndSmallCallsGoOn() throws IOException {
+        Bytes large = Bytes.of(new byte[LIMIT_BYTES]);
+        List<Socket> stalled = new ArrayList<>();
+        while (stalled.size() < RpcServer.ARRIVING_REQUESTS) {
+            Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+            stalled.add(socket);
+            ByteBuffer frames = ByteBuffer.allocate(2 * Frame.HEADER_BYTES + 6);
+            frames.putInt(6).put((byte) Frame.HELLO).putInt(Frame.WIRE_VERSION).put("secret".getBytes(UTF_8));
+            frames.putInt(LIMIT_BYTES).put((byte) ECHO).putInt(1);
+            socket.getOutputStream().write(frames.array());
+            assertThat(socket.getInputStream().readNBytes(Frame.HEADER_BYTES)).hasSize(Frame.HEADER_BYTES);
+        }
+        assertThat(failureOf(call(ECHO, large))).isEqualTo(Kind.UNREACHABLE);
+        assertThat(call(ECHO, Bytes.of(new byte[100])).join().length()).isEqualTo(100);
+
+        for (Socket socket : stalled) {
+            try (socket) {
+                socket.shutdownOutput();
+                socket.getInputStream().readAllBytes();
+            }
+        }
+        assertThat(call(ECHO, large).join().length()).isEqualTo(LIMIT_BYTES);
     }
 
     @Test

@@ -22,6 +22,10 @@ final class Backlog {
         return OF_THREAD.get();
     }
 
+    static Problem refusal() {
+        return new Problem(429, "this node has too many requests waiting, and took nothing of this one");
+    }
+
     /** @param thread runs its tasks once it has read every socket that was ready, which ends a turn */
     boolean admits(Executor thread, long nowNs) {
         if (requests++ == 0) {

@@ -6,13 +6,16 @@ import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.metrics.NodeMetrics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** {@code POST /v1/events}. */
 final class EventsRoute {
     static final String PATH = "/v1/events";
 
-    /** A larger body takes over a tenth of a millisecond, which is worth a change of thread. */
-    private static final int INLINE_BYTES = 64 * 1024;
+    /** Up to this size a body takes about a millisecond, and is decoded while it is still in the core's cache. */
+    private static final int INLINE_BYTES = 1024 * 1024;
+
+    private static final long MAX_QUEUED_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final Gateway gateway;
     private final NodeMetrics metrics;
@@ -34,7 +37,17 @@ final class EventsRoute {
         if (request.body().length() <= INLINE_BYTES && !EventBody.isCompressed(request.headers())) {
             return submit(request);
         }
-        return CompletableFuture.completedFuture(request).thenComposeAsync(this::submit, decoders);
+        long queuedNs = System.nanoTime();
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(queued -> submitUnlessStale(queued, queuedNs), decoders);
+    }
+
+    /** Bytes are a poor bound on this queue, since a compressed body holds ten times the work. */
+    private CompletableFuture<Response> submitUnlessStale(Request request, long queuedNs) {
+        if (System.nanoTime() - queuedNs > MAX_QUEUED_NS) {
+            throw Backlog.refusal();
+        }
+        return submit(request);
     }
 
     private CompletableFuture<Response> submit(Request request) {

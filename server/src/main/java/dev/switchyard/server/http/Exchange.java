@@ -43,7 +43,7 @@ final class Exchange {
         try {
             match = router.match(head);
             if (sendsEvents() && !Backlog.ofThisThread().admits(thread, System.nanoTime())) {
-                throw new Problem(429, "this node has too many requests waiting, and took nothing of this one");
+                throw Backlog.refusal();
             }
             reserve(match, declared);
         } catch (Problem problem) {
@@ -61,7 +61,7 @@ final class Exchange {
         return hopeless;
     }
 
-    boolean sendsEvents() {
+    private boolean sendsEvents() {
         return routePath().equals(EventsRoute.PATH);
     }
 

@@ -1,6 +1,7 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.transport.ByteBudget;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
@@ -14,7 +15,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final ByteBudget replies;
     private final NodeMetrics metrics;
     private final EventLoopGroup ingestLoops;
-    private final Queue<Object> waiting = new ArrayDeque<>(2);
+    private final Deque<Object> waiting = new ArrayDeque<>(2);
 
     private @Nullable Exchange arriving;
     private boolean answering;
@@ -95,6 +96,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void take(ChannelHandlerContext context, Object message) {
+        if (!moved && message instanceof HttpRequest head && head.uri().startsWith(EventsRoute.PATH)) {
+            waiting.addFirst(message);
+            moveToIngest(context);
+            return;
+        }
         try {
             allow(limits.stall());
             if (message instanceof HttpRequest head) {
@@ -130,18 +136,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         boolean keepAlive = !exchange.isHopeless() && HttpUtil.isKeepAlive(exchange.head());
         ReplyWriter writer = new ReplyWriter(context, response, replies, () -> allow(limits.stall()));
         metrics.countRequest(exchange.routePath(), writer.status());
-        writer.write(exchange.head(), keepAlive, () -> {
-            if (!moved && waiting.isEmpty() && exchange.sendsEvents()) {
-                moveToIngest(context);
-            } else {
-                next(context);
-            }
-        });
+        writer.write(exchange.head(), keepAlive, () -> next(context));
     }
 
-    /** Nothing is read on the way, so no request spans two threads. */
+    /** Before the body is read, so that a rush of new senders costs the first threads little more than handshakes. */
     private void moveToIngest(ChannelHandlerContext context) {
         moved = true;
+        answering = true;
         context.channel().config().setAutoRead(false);
         context.deregister()
                 .addListener(left -> ingestLoops.register(context.channel()).addListener(joined -> {

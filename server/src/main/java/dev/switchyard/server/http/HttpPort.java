@@ -1,6 +1,7 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.transport.ByteBudget;
 import dev.switchyard.transport.Network;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The listening socket and its connections. Each begins on threads of its own, and moves to the node's threads for ingest
- * once it has sent events. So thousands of busy senders cannot keep an operator or a reader waiting.
+ * once it begins to send events. So thousands of busy senders cannot keep an operator or a reader waiting.
  */
 final class HttpPort implements AutoCloseable {
     private static final int READ_BYTES = 256 * 1024;

@@ -1,6 +1,7 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.transport.ByteBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;

@@ -87,6 +87,32 @@ class HttpPortTest {
     }
 
     @Test
+    void aRushOfNewSendersWaitsForTheIngestThreadsAndKeepsNobodyElseWaiting() throws IOException {
+        CompletableFuture<Void> busy = new CompletableFuture<>();
+        node.network.loops().execute(busy::join);
+        node.answers.put("submit", call -> {
+            busy.join();
+            return CompletableFuture.completedFuture(new FakeNode.Judged(1, false, Verdict.ACCEPTED));
+        });
+        List<RawClient> senders = new ArrayList<>();
+        try {
+            while (senders.size() < Backlog.ALWAYS_SERVED) {
+                senders.add(new RawClient(node.port).send(head(POST, "Content-Length: " + EVENT.length()) + EVENT));
+            }
+            try (RawClient operator = new RawClient(node.port)) {
+                assertThat(operator.get("/healthz").status()).isEqualTo(200);
+            }
+        } finally {
+            busy.complete(null);
+        }
+        for (RawClient sender : senders) {
+            try (sender) {
+                assertThat(sender.read().status()).isEqualTo(200);
+            }
+        }
+    }
+
+    @Test
     void aBodyIsInvitedOnlyIfItWillBeRead() throws IOException {
         assertThat(client.send(head(POST, "Expect: 100-continue", "Content-Length: " + EVENT.length()))
                         .read()

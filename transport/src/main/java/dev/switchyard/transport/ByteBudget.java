@@ -1,26 +1,26 @@
-package dev.switchyard.server.http;
+package dev.switchyard.transport;
 
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A limit on the bytes that many connections hold together. */
-final class ByteBudget {
+public final class ByteBudget {
     private final long capacity;
     private final AtomicLong free;
 
-    ByteBudget(long bytes) {
+    public ByteBudget(long bytes) {
         capacity = bytes;
         free = new AtomicLong(bytes);
     }
 
-    long capacity() {
+    public long capacity() {
         return capacity;
     }
 
-    boolean tryTake(long bytes) {
+    public boolean tryTake(long bytes) {
         return free.getAndUpdate(left -> left >= bytes ? left - bytes : left) >= bytes;
     }
 
-    void give(long bytes) {
+    public void give(long bytes) {
         free.addAndGet(bytes);
     }
 }
