@@ -25,16 +25,16 @@ STEP_IS_CURRENT = "step.revision() == config.revision()"
 
 MISTAKES = {
     "`duplicate` is answered before the original is valid": [
-        ("Draft", "waiting.add(new Waiting(verdicts, reply));",
+        ("Draft", "waiting.add(new Waiting(verdicts, nowMs, reply));",
          "if (java.util.stream.IntStream.range(0, verdicts.codes().length).allMatch(i -> verdicts.codes()[i] == 2))"
-         " reply.accept(verdicts); else waiting.add(new Waiting(verdicts, reply));"),
+         " reply.accept(verdicts); else waiting.add(new Waiting(verdicts, nowMs, reply));"),
     ],
     "a batch is confirmed once it is on disk, though void": [
         ("PartitionLeader", "} else { startOver(); } } }", "} else { inFlight.forEach(Draft::confirm); startOver(); } } }"),
     ],
     "the ledger applies a commit before it has the epoch": [
         ("LedgerState", "|| chunk.toS() > timeS()", ""),
-        ("LedgerLeader", "request.neededS <= sentS &&", ""),
+        ("LedgerLeader", "request.offer.neededS() <= sentS &&", ""),
     ],
     "a restarted worker misses parked events": [
         ("Computation", "new LogReader(settings, from)",
@@ -87,8 +87,8 @@ MISTAKES = {
     ],
     "a read joins a barrier that began before it": [
         ("LedgerLeader", "if (resigned || waiting.size() >= MAX_WAITING) {",
-         "if (request.commits.isEmpty() && !inFlight.isEmpty()) {"
-         " inFlight.values().iterator().next().requests.add(request);"
+         "if (offer.equals(Offer.NOTHING) && !inFlight.isEmpty()) {"
+         " inFlight.values().iterator().next().requests.add(new Request(offer, 0, nowMs, reply));"
          " } else if (resigned || waiting.size() >= MAX_WAITING) {"),
     ],
     # Which answers skip the barrier is the host's choice, so this one edits the simulator's copy of it.
@@ -109,7 +109,33 @@ MISTAKES = {
         ("Timeline", "settings.nextBoundaryS(timeS())", "settings.nextBoundaryS(timeS() - 1)"),
     ],
     "amendments past `as_of` are shown": [
-        ("WindowBook", "each.reveal(committedS)", "each.reveal(Long.MAX_VALUE)"),
+        ("WindowBook", "each.reveal(lastTickShown(each.window, committedS))", "each.reveal(Long.MAX_VALUE)"),
+    ],
+    "a shard answers though it is past the root's `as_of`": [
+        ("WindowBook", "|| progress.committedS(window) > throughS", ""),
+    ],
+    "a shard answers though it has not reached the root's `as_of`": [
+        ("WindowBook", "!reached ||", ""),
+    ],
+    "a shard shows amendments without waiting for the root": [
+        ("ShardDesk", "everywhere.tickS()", "progress.timeS()"),
+    ],
+    "a shard seals a window without the amendment that an outage put off": [
+        ("WindowBook", "each.reveal(lastTickShown(each.window, committedS))", "each.reveal(committedS)"),
+    ],
+    "the root takes a repeated report's marks again": [
+        ("RootDesk", ".filter(mark -> mark.tickS() > knownS)", ""),
+    ],
+    "the root takes a report before its tick": [
+        ("RootDesk", "report.timeS() <= progress.timeS()", "true"),
+        ("LedgerLeader", "request.offer.neededS() <= sentS &&", ""),
+    ],
+    "the root compares a shadow without one shard's part": [
+        ("Shadows", "comparison.parts.size() == settings.ledgerShards()", "!comparison.parts.isEmpty()"),
+    ],
+    "a report that was cut short still moves the cursors all the way": [
+        ("ShardDesk", "MAX_MARKS_OF_A_LANE = 1_000", "MAX_MARKS_OF_A_LANE = 0"),
+        ("ShardDesk", "Math.min(tickS, throughS)", "tickS"),
     ],
     "an outage uses up an identity's time": [
         ("LogReader", "served++;", "served += advance.lastS() - advance.afterS();"),

@@ -35,6 +35,11 @@ public final class Decoder {
         return array;
     }
 
+    /** To a {@link #position} that it has had. */
+    public void moveTo(int earlier) {
+        position = earlier;
+    }
+
     public int position() {
         return position;
     }

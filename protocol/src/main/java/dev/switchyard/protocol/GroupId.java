@@ -3,11 +3,20 @@ package dev.switchyard.protocol;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 
-/** Names a replicated log: control, the ledger or a partition. */
+/** Names a replicated log: control, the ledger, one of its shards or a partition. */
 public record GroupId(int value) implements Comparable<GroupId> {
     public static final GroupId CONTROL = new GroupId(-2);
     public static final GroupId LEDGER = new GroupId(-1);
     private static final String PARTITION_PREFIX = "partition-";
+    private static final String SHARD_PREFIX = "ledger-";
+    private static final int FIRST_SHARD = -3;
+
+    /** Every group's name matches it. */
+    public static final String NAME_PATTERN = "control|ledger|(ledger|partition)-\\d{1,9}";
+
+    public static GroupId ledgerShard(int shard) {
+        return new GroupId(FIRST_SHARD - shard);
+    }
 
     public static GroupId partition(int partition) {
         return new GroupId(partition);
@@ -15,16 +24,26 @@ public record GroupId(int value) implements Comparable<GroupId> {
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static GroupId parse(String name) {
+        if (!name.matches(NAME_PATTERN)) {
+            throw new IllegalArgumentException(name + " is not control, ledger, ledger-N or partition-N");
+        }
         return switch (name) {
             case "control" -> CONTROL;
             case "ledger" -> LEDGER;
             default -> {
-                if (!name.matches(PARTITION_PREFIX + "\\d{1,9}")) {
-                    throw new IllegalArgumentException(name + " is not control, ledger or partition-N");
-                }
-                yield partition(Integer.parseInt(name.substring(PARTITION_PREFIX.length())));
+                int number = Integer.parseInt(name.substring(name.indexOf('-') + 1));
+                yield name.startsWith(SHARD_PREFIX) ? ledgerShard(number) : partition(number);
             }
         };
+    }
+
+    public boolean isLedgerShard() {
+        return value <= FIRST_SHARD;
+    }
+
+    /** Which shard of the ledger it is. */
+    public int shard() {
+        return FIRST_SHARD - value;
     }
 
     public boolean isPartition() {
@@ -39,6 +58,9 @@ public record GroupId(int value) implements Comparable<GroupId> {
     @JsonValue
     @Override
     public String toString() {
+        if (isLedgerShard()) {
+            return SHARD_PREFIX + shard();
+        }
         return isPartition() ? PARTITION_PREFIX + value : equals(CONTROL) ? "control" : "ledger";
     }
 }

@@ -96,7 +96,7 @@ public final class RatisHost implements ReplicaHost {
         Disk.createFolder(context.config().folder());
         for (Path path : Disk.list(context.config().folder())) {
             String name = path.getFileName().toString();
-            if (name.matches("control|ledger|partition-\\d+")) {
+            if (name.matches(GroupId.NAME_PATTERN)) {
                 load(folderOf(GroupId.parse(name)));
             }
         }

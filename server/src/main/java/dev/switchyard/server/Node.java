@@ -88,7 +88,7 @@ public final class Node implements AutoCloseable {
         RpcServer peerPort = keep(new RpcServer(
                 peerNetwork.loops(), matches(secret), MAX_PEER_REQUEST_BYTES, tls == null ? null : tls.mutualServer()));
         LeaderCaller caller = keep(new LeaderCaller(rpc, config));
-        RemoteLedger ledger = new RemoteLedger(caller, pool);
+        RemoteLedger ledger = new RemoteLedger(settings, caller, pool);
         Workers workers = keep(new Workers(settings));
         DiskSpace disk = new DiskSpace(config.data(), keep(new Loop("disk")));
         ControlPlane control = keep(
@@ -96,8 +96,7 @@ public final class Node implements AutoCloseable {
         CommitSender sender = keep(new CommitSender(ledger));
         Partitions partitions =
                 keep(new Partitions(config.data().resolve("identities"), config, control, wall, disk, workers, sender));
-        LedgerService ledgerService =
-                new LedgerService(config.data().resolve("sealed"), config.charter(), pool, peerPort);
+        LedgerService ledgerService = new LedgerService(config.data(), config.charter(), pool, ledger, peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, pool);
         audits.serve(peerPort, partitions);
         control.onChange(ledgerService::timelineChanged);
@@ -111,9 +110,9 @@ public final class Node implements AutoCloseable {
                 new PeerAddresses(control),
                 (group, replica) -> group.isPartition()
                         ? partitions.machine(group.value(), replica)
-                        : group.equals(GroupId.LEDGER)
-                                ? ledgerService.machine(replica, control)
-                                : control.machine(replica)));
+                        : group.equals(GroupId.CONTROL)
+                                ? control.machine(replica)
+                                : ledgerService.machine(group, replica, control)));
 
         NodeMetrics metrics = new NodeMetrics();
         addGauges(metrics, disk, partitions);

@@ -3,8 +3,15 @@ package dev.switchyard.simulator;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
+import dev.switchyard.core.ledger.AsOf;
+import dev.switchyard.core.ledger.Offer;
+import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.WindowRows;
 import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
@@ -21,6 +28,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -113,22 +121,55 @@ final class Client {
                 () -> machine.after(RETRY_MS, () -> execute(request, answered)));
     }
 
+    private record Read(WindowRows rows, @Nullable Epoch owners) {}
+
     /** Tries once. */
     void read(Window window, @Nullable String tenant, Consumer<WindowView> answered) {
+        Consumer<WindowView> checked = referee.windowRead(window, tenant).andThen(answered);
         cluster.askLedger(
                 machine,
+                GroupId.LEDGER,
                 new LedgerReplica.Question<>(
-                        List.of(), reads -> reads.isSealed(window), reads -> Referee.view(reads, window, tenant)),
-                referee.windowRead(window, tenant).andThen(answered),
+                        Offer.NOTHING,
+                        reads -> reads.isSealed(window),
+                        reads -> new Read(
+                                reads.window(window, tenant),
+                                reads.owners(window).orElse(null))),
+                read -> addShards(read.rows, Selection.of(tenant), rows -> checked.accept(rows.view(read.owners))),
                 () -> {});
+    }
+
+    /** A real node asks at once. Here it may dawdle, so that the shards have moved on. */
+    private void addShards(WindowRows root, Selection rows, Consumer<WindowRows> whole) {
+        List<GroupId> shards = rows.shards(cluster.charter.settings());
+        WindowHeader header = root.header();
+        if (header == null || !root.hasRows() || shards.isEmpty()) {
+            whole.accept(root);
+            return;
+        }
+        List<WindowRows> parts = new ArrayList<>();
+        var question = new LedgerReplica.Question<List<Supplier<WindowRows>>>(
+                Offer.NOTHING, reads -> true, reads -> reads.shardRowsLater(List.of(AsOf.of(header)), rows));
+        Consumer<List<Supplier<WindowRows>>> gather = part -> {
+            part.forEach(later -> parts.add(later.get()));
+            if (parts.size() == shards.size()) {
+                whole.accept(root.withParts(parts));
+            }
+        };
+        for (GroupId shard : shards) {
+            machine.after(
+                    cluster.world.chance(0.3) ? cluster.world.between(0, 5000) : 0,
+                    () -> cluster.askLedger(machine, shard, question, gather, () -> {}));
+        }
     }
 
     /** Tries once. */
     void readOwners(Window window) {
         cluster.askLedger(
                 machine,
+                GroupId.LEDGER,
                 new LedgerReplica.Question<>(
-                        List.of(), reads -> reads.owners(window).isPresent(), reads -> reads.owners(window)),
+                        Offer.NOTHING, reads -> reads.owners(window).isPresent(), reads -> reads.owners(window)),
                 referee.ownersRead(window),
                 () -> {});
     }

@@ -109,7 +109,7 @@ final class Faults {
 
     private void slowFeed() {
         // The ledger's leader then gets commits before their ticks and epochs.
-        Replica<?> ledger = cluster.ledger.get(0).log.leader();
+        Replica<?> ledger = world.oneOf(cluster.ledgerReplicas()).log.leader();
         Node node = ledger == null || world.chance(0.5)
                 ? world.oneOf(cluster.nodes)
                 : cluster.nodes.stream()
@@ -141,7 +141,7 @@ final class Faults {
 
     /** Healing does not undo it: a ledger that holds workers back must still let every window seal. */
     private void fillLedger() {
-        LedgerReplica replica = world.oneOf(cluster.ledger);
+        LedgerReplica replica = world.oneOf(cluster.ledgerReplicas());
         world.note("the ledger on " + replica.machine.name + " is short of memory");
         replica.state().limitMemory(0);
     }

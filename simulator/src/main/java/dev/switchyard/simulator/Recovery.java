@@ -63,7 +63,7 @@ final class Recovery {
         Cluster cluster = simulation.cluster;
         await(
                 "replicas to catch up",
-                () -> Stream.concat(cluster.control.stream(), cluster.ledger.stream())
+                () -> Stream.concat(cluster.control.stream(), cluster.ledgerReplicas().stream())
                         .allMatch(replica -> replica.appliedIndex() == replica.log.lastIndex()));
         byte[] control = referee.decisions.state().snapshot().copy();
         for (ControlReplica replica : cluster.control) {
@@ -72,11 +72,14 @@ final class Recovery {
                     "control differs on %s",
                     replica.machine.name);
         }
-        byte[] ledger = snapshot(referee.ledger());
-        for (LedgerReplica replica : cluster.ledger) {
-            referee.checkEverything(replica.state().reads());
+
+        for (LedgerReplica replica : cluster.ledgerReplicas()) {
+            referee.checkEverything(replica.log.group, replica.state().reads());
             Violation.unless(
-                    Arrays.equals(snapshot(replica.state()), ledger), "the ledger differs on %s", replica.machine.name);
+                    Arrays.equals(snapshot(replica.state()), snapshot(referee.ledger(replica.log.group))),
+                    "%s differs on %s",
+                    replica.log.group,
+                    replica.machine.name);
         }
     }
 

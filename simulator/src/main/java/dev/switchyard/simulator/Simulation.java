@@ -49,15 +49,17 @@ final class Simulation {
     static Simulation of(long seed, Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed);
         World world = new World(random, START_MS + random.nextInt(60_000), trace);
-        int partitions = world.between(1, 4);
+        int shards = world.oneOf(List.of(1, 1, 2, 3));
+        int perShard = world.between(1, shards == 1 ? 4 : 2);
         Settings settings = new Settings(
                 world.oneOf(WINDOW_SIZES),
                 world.between(1, 10),
                 world.between(0, 8),
                 world.between(0, 4),
-                partitions,
-                world.between(1, partitions),
-                world.oneOf(List.of(1, 1, 3, 5, 15)));
+                shards * perShard,
+                world.between(1, perShard),
+                world.oneOf(List.of(1, 1, 3, 5, 15)),
+                shards);
         Map<Long, Long> windowsKeptS = world.chance(0.2) ? Map.of(settings.smallestS(), 10L) : Map.of();
         Retention retention = new Retention(world.oneOf(List.of(0, 0, 10, 600)), windowsKeptS);
         return new Simulation(world, settings, retention, world.between(3, 5));

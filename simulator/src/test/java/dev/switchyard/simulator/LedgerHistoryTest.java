@@ -9,10 +9,10 @@ import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.simulator.check.Referee;
 import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.node.MemorySealedStore;
 import dev.switchyard.simulator.world.ModelLog;
@@ -37,12 +37,12 @@ class LedgerHistoryTest {
     void restoringAndGoingOnEqualsNeverStopping(long seed) {
         List<Bytes> log = logOf(seed);
         MemorySealedStore otherSealed = new MemorySealedStore();
-        LedgerState restarted = LedgerReplica.emptyState(settings, otherSealed);
+        LedgerState restarted = LedgerReplica.emptyState(settings, GroupId.LEDGER, otherSealed);
         for (Bytes entry : log) {
             ledger.apply(entry);
             List<Bytes> frames = new ArrayList<>();
             restarted.write(frames::add);
-            restarted = LedgerReplica.emptyState(settings, otherSealed);
+            restarted = LedgerReplica.emptyState(settings, GroupId.LEDGER, otherSealed);
             restarted.read(frames.iterator()::next);
             restarted.apply(entry);
             assertThat(restarted.reads().cursors(0)).isEqualTo(ledger.reads().cursors(0));
@@ -94,9 +94,10 @@ class LedgerHistoryTest {
         script.accept(5, 7);
         script.until(63);
         LedgerState state = script.simulation.referee.ledger();
-        state.apply(new LedgerEntry(0, null, List.of(), List.of(new Window(60, Script.START_S + 60)), null).encode());
-        assertThat(Referee.view(state.reads(), Script.FIRST_MINUTE, null).totals())
-                .hasSize(1);
+        state.apply(new LedgerEntry(
+                        0, null, List.of(), List.of(), List.of(), List.of(new Window(60, Script.START_S + 60)), null)
+                .encode());
+        assertThat(view(state.reads(), Script.FIRST_MINUTE).totals()).hasSize(1);
     }
 
     private long readPage(long afterPosition, int limit, Map<Window, WindowHeader> copy) {
@@ -118,19 +119,25 @@ class LedgerHistoryTest {
         Simulation simulation = Simulation.of(seed, line -> {});
         simulation.run(20_000);
         settings = simulation.settings;
-        ledger = LedgerReplica.emptyState(settings, sealed);
-        ModelLog<?> log = simulation.cluster.ledger.get(0).log;
+        ledger = LedgerReplica.emptyState(settings, GroupId.LEDGER, sealed);
+        ModelLog<?> log = simulation.cluster.ledgerLog(GroupId.LEDGER);
         return LongStream.rangeClosed(0, log.lastIndex()).mapToObj(log::get).toList();
     }
 
     private static Bytes withoutExpiry(Bytes bytes) {
         LedgerEntry entry = LedgerEntry.decode(bytes);
-        return new LedgerEntry(entry.id(), entry.advance(), entry.commits(), List.of(), null).encode();
+        return new LedgerEntry(
+                        entry.id(), entry.advance(), entry.commits(), entry.reports(), entry.root(), List.of(), null)
+                .encode();
     }
 
     private static List<WindowView> everyWindow(LedgerReads reads) {
         return reads.changes(0, Integer.MAX_VALUE).stream()
-                .map(header -> Referee.view(reads, header.window(), null))
+                .map(header -> view(reads, header.window()))
                 .toList();
+    }
+
+    private static WindowView view(LedgerReads reads, Window window) {
+        return reads.window(window, null).view(reads.owners(window).orElse(null));
     }
 }

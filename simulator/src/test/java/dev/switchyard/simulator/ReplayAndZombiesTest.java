@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Usage;
@@ -92,7 +93,7 @@ class ReplayAndZombiesTest {
     }
 
     private List<Commit> commitsWithRows() {
-        ModelLog<?> log = script.cluster.ledger.get(0).log;
+        ModelLog<?> log = script.cluster.ledgerLog(GroupId.LEDGER);
         return LongStream.rangeClosed(0, log.lastIndex())
                 .mapToObj(index -> LedgerEntry.decode(log.get(index)))
                 .flatMap(entry -> entry.commits().stream())

@@ -1,5 +1,7 @@
 package dev.switchyard.system;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One history on real processes: it is backed up, expires in part, is lost with its cluster, and is restored. */
 class KeepingDataTest {
-    private static final Settings SETTINGS = new Settings(List.of(2L, 4L), 5, 1, 1, 2, 2, 1);
+    
     private static final int TENANTS = 50;
 
     @TempDir
@@ -35,18 +37,19 @@ class KeepingDataTest {
     private long lostS;
     private JsonNode feed;
 
-    @Test
-    void sealedHistoryOutlivesItsCluster() throws IOException {
+    @ParameterizedTest
+ @CsvSource({"1, 1", "2, 3"})
+ void sealedHistoryOutlivesItsCluster(int shardsBefore, int shardsAfter) throws IOException {
         file = folder.resolve("history.backup");
         try (TestCluster old =
-                TestCluster.of(3, SETTINGS, new Retention(0, Map.of()), false).start()) {
+                TestCluster.of(3, settings(shardsBefore), new Retention(0, Map.of()), false).start()) {
             HttpUser user = new HttpUser(old.api());
             makeHistory(old, user);
             retentionDeletesOnlyWhatItIsToldTo(old, user);
             aSecondBackupFetchesOnlyWhatIsNew(old, user);
             assertThat(old.run("restore", file).exits(1).stderr()).contains("without --await-restore");
         }
-        try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
+        try (TestCluster fresh = TestCluster.awaitingRestore(settings(shardsAfter)).start()) {
             HttpUser user = new HttpUser(fresh.api());
             aDamagedFileIsRefused(fresh);
             pastWindowsArePending(fresh, user);
@@ -62,6 +65,10 @@ class KeepingDataTest {
                     user, Instant.parse(restored.get("complete_from").asText()));
             assertThat(fresh.run("backup", file).exits(1).stderr()).contains("another cluster");
         }
+    }
+
+    private static Settings settings(int shards) {
+        return new Settings(List.of(2L, 4L), 5, 1, 1, 2 * shards, 2, 1, shards);
     }
 
     private void makeHistory(TestCluster old, HttpUser user) {

@@ -68,6 +68,9 @@ public final class BenchCommand implements Subcommand {
     @Option(names = "--spread", paramLabel = "N", description = "Partitions for each tenant. Default: as for `up`.")
     private @Nullable Integer spread;
 
+    @Option(names = "--ledger-shards", paramLabel = "N", description = "Default: as for `up`.")
+    private @Nullable Integer ledgerShards;
+
     @Option(names = "--windows", paramLabel = "SIZES", description = "Default: 10s,1m.")
     private String windows = "10s,1m";
 
@@ -173,14 +176,8 @@ public final class BenchCommand implements Subcommand {
                     MAX_FUTURE_S,
                     GRACE_S,
                     Objects.requireNonNullElse(partitions, ClusterSpec.defaultPartitions(nodes)));
-            Settings settings = new Settings(
-                    usual.windowsS(),
-                    usual.latenessS(),
-                    MAX_FUTURE_S,
-                    GRACE_S,
-                    usual.partitions(),
-                    Objects.requireNonNullElse(spread, usual.spread()),
-                    usual.flushS());
+            Settings settings = usual.withSpread(Objects.requireNonNullElse(spread, usual.spread()));
+            settings = settings.withLedgerShards(Objects.requireNonNullElse(ledgerShards, settings.ledgerShards()));
             int firstPort = port != null ? port : Ports.freeRange(Math.max(1, Math.min(nodes, 1000)) * Member.PORTS);
             return new ClusterSpec(nodes, firstPort, settings, new Retention(0, Map.of()), tls);
         } catch (IllegalArgumentException e) {

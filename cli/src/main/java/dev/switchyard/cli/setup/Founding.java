@@ -19,7 +19,7 @@ public record Founding(Charter charter, String token) {
             List<Member> founders, Settings settings, Retention retention, boolean tls, boolean awaitsRestore) {
         String token = newToken();
         Charter charter = new Charter(
-                Charter.FORMAT,
+                Charter.formatFor(settings),
                 UUID.randomUUID().toString(),
                 secret(),
                 RANDOM.nextLong(),

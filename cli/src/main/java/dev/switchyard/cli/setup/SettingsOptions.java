@@ -44,6 +44,13 @@ public final class SettingsOptions {
     private @Nullable Integer spread;
 
     @Option(
+            names = "--ledger-shards",
+            paramLabel = "N",
+            description =
+                    "How many groups share the totals. Default: 1 up to 200 partitions, then up to 1 for each 20.")
+    private @Nullable Integer ledgerShards;
+
+    @Option(
             names = "--retain-log",
             paramLabel = "TIME",
             description = "How long events are kept for audits. Default: twice the largest window, plus lateness.")
@@ -72,7 +79,10 @@ public final class SettingsOptions {
     /** Whether an option was given that differs from a cluster's stored settings. */
     public boolean contradict(Settings stored) {
         Settings asked = over(stored);
-        return !asked.equals(stored.withSpread(spread == null ? asked.spread() : stored.spread()));
+        return asked.partitions() != stored.partitions()
+                || !asked.equals(stored.withSpread(asked.spread()).withLedgerShards(asked.ledgerShards()))
+                || (spread != null && spread != stored.spread())
+                || (ledgerShards != null && ledgerShards != stored.ledgerShards());
     }
 
     private Settings over(Settings base) {
@@ -87,7 +97,8 @@ public final class SettingsOptions {
                     seconds("--max-future", maxFuture, base.maxFutureS()),
                     seconds("--grace", grace, base.graceS()),
                     Objects.requireNonNullElse(partitions, base.partitions()));
-            return spread == null ? settings : settings.withSpread(spread);
+            settings = spread == null ? settings : settings.withSpread(spread);
+            return ledgerShards == null ? settings : settings.withLedgerShards(ledgerShards);
         } catch (IllegalArgumentException e) {
             throw Failure.wrongCall(String.valueOf(e.getMessage()));
         }

@@ -10,7 +10,9 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -18,6 +20,9 @@ import java.util.zip.CRC32C;
  * its record's length and CRC-32C, that word's complement, and the record.
  */
 public final class BackupFormat {
+    /** One call for the next frames gets about this much. */
+    public static final int PAGE_BYTES = 2 << 20;
+
     private static final int FORMAT = 1;
     private static final byte[] MAGIC = "switchyard backup\n".getBytes(UTF_8);
     static final int PREAMBLE_BYTES = MAGIC.length + 1;
@@ -62,6 +67,16 @@ public final class BackupFormat {
             throw new MalformedException("a record's length is damaged");
         }
         return FRAME_HEAD_BYTES + (int) (word >>> 32);
+    }
+
+    public static List<BackupRecord> readFrames(Bytes frames) {
+        List<BackupRecord> records = new ArrayList<>();
+        for (int at = frames.offset(); at < frames.end(); ) {
+            int length = frameBytes(new Bytes(frames.array(), at, frames.end() - at));
+            records.add(readFrame(new Bytes(frames.array(), at, length)));
+            at += length;
+        }
+        return records;
     }
 
     static BackupRecord readFrame(Bytes frame) {

@@ -24,7 +24,13 @@ public record Charter(
         boolean tls,
         List<Member> founders,
         boolean awaitsRestore) {
-    public static final int FORMAT = 1;
+    /** The newest that this release reads. */
+    public static final int FORMAT = 2;
+
+    /** The oldest format that can say it: a reader of format 1 would take a sharded ledger for a single group. */
+    public static int formatFor(Settings settings) {
+        return settings.ledgerShards() == 1 ? 1 : FORMAT;
+    }
 
     /** Of a cluster with no past. */
     public Charter(

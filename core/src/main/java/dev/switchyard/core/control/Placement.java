@@ -2,6 +2,7 @@ package dev.switchyard.core.control;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Which nodes suit a group: different machines first, then different zones, then the least loaded. */
 final class Placement {
@@ -18,11 +20,13 @@ final class Placement {
     private Placement() {}
 
     /** Every founder computes this from the charter, so it is part of the stored format. */
-    static NavigableMap<GroupId, List<String>> founding(List<Member> founders, int partitions) {
+    static NavigableMap<GroupId, List<String>> founding(List<Member> founders, Settings settings) {
         NavigableMap<GroupId, List<String>> placement = new TreeMap<>();
         Map<String, Integer> load = new HashMap<>();
-        for (int value = GroupId.CONTROL.value(); value < partitions; value++) {
-            GroupId group = new GroupId(value);
+        List<GroupId> groups = new ArrayList<>(List.of(GroupId.CONTROL, GroupId.LEDGER));
+        groups.addAll(settings.shardGroups());
+        IntStream.range(0, settings.partitions()).mapToObj(GroupId::partition).forEach(groups::add);
+        for (GroupId group : groups) {
             List<Member> chosen = new ArrayList<>();
             while (chosen.size() < REPLICAS) {
                 Member next = best(group, chosen, founders, load)

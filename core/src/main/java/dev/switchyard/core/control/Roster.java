@@ -31,7 +31,7 @@ public record Roster(
         return new Roster(
                 0,
                 seats,
-                Placement.founding(charter.founders(), charter.settings().partitions()),
+                Placement.founding(charter.founders(), charter.settings()),
                 new TreeMap<>(),
                 DEFAULT_REPLACE_AFTER_S);
     }

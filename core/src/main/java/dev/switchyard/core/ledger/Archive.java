@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** The sealed windows that retention has kept. The ledger's thread changes it, and any thread may read it. */
 final class Archive {
     private static final int PAGE_WINDOWS = 256;
-    private static final int PAGE_BYTES = 2 * 1024 * 1024;
 
     private final SealedStore store;
 
@@ -91,7 +90,7 @@ final class Archive {
     Bytes frames(long afterPosition, long throughPosition) {
         Encoder out = new Encoder();
         for (WindowHeader header : headersAfter(afterPosition, PAGE_WINDOWS)) {
-            if (header.position() > throughPosition || out.size() > PAGE_BYTES) {
+            if (header.position() > throughPosition || out.size() > BackupFormat.PAGE_BYTES) {
                 break;
             }
             BackupFormat.writeFrame(new BackupRecord.Sealed(header, store.blocks(header.window())), out);

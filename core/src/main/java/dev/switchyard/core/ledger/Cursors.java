@@ -13,19 +13,26 @@ import java.util.List;
  * @param holdAfterS owners that have committed past this tick must wait, because the ledger is full
  */
 public record Cursors(int partition, long timeS, List<Cursor> busy, long holdAfterS) {
-    public record Cursor(Lane lane, long tickS) {}
+    public record Cursor(Lane lane, long tickS) {
+        void write(Encoder out) {
+            lane.write(out).putVarint(tickS);
+        }
+
+        static Cursor read(Decoder in) {
+            return new Cursor(Lane.read(in), in.getVarint());
+        }
+    }
 
     public void write(Encoder out) {
         out.putVarint(partition).putVarint(timeS).putVarint(holdAfterS);
-        out.putList(busy, cursor -> cursor.lane.write(out).putVarint(cursor.tickS));
+        out.putList(busy, cursor -> cursor.write(out));
     }
 
     public static Cursors read(Decoder in) {
         int partition = in.getInt();
         long timeS = in.getVarint();
         long holdAfterS = in.getVarint();
-        return new Cursors(
-                partition, timeS, in.getList(each -> new Cursor(Lane.read(each), each.getVarint())), holdAfterS);
+        return new Cursors(partition, timeS, in.getList(Cursor::read), holdAfterS);
     }
 
     /** The busy lanes whose workers should run. */

@@ -7,8 +7,10 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 
 /** Compares the owners' rows of a window with another computation of it, for shadows and audits. */
@@ -46,6 +48,27 @@ public final class Differences {
                 found.largest.stream().sorted(BY_SIZE.reversed()).toList();
         return new Comparison(
                 window, epoch.number(), version, true, asOfS, found.rows, found.differing, found.largestShare, listed);
+    }
+
+    /** Of comparisons of one window over different buckets. */
+    static Comparison join(Collection<Comparison> parts, int limit) {
+        Optional<Comparison> incomplete =
+                parts.stream().filter(part -> !part.complete()).findFirst();
+        Comparison any = parts.iterator().next();
+        return incomplete.orElseGet(() -> new Comparison(
+                any.window(),
+                any.epoch(),
+                any.version(),
+                true,
+                any.asOfS(),
+                parts.stream().mapToInt(Comparison::rows).sum(),
+                parts.stream().mapToInt(Comparison::differing).sum(),
+                parts.stream().mapToDouble(Comparison::largestShare).max().orElseThrow(),
+                parts.stream()
+                        .flatMap(part -> part.largest().stream())
+                        .sorted(BY_SIZE.reversed())
+                        .limit(limit)
+                        .toList()));
     }
 
     private void compare(RowTable owners, int ownerRow, RowTable other, int otherRow) {

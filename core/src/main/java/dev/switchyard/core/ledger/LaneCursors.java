@@ -4,6 +4,7 @@ import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,12 +14,14 @@ import java.util.TreeMap;
 /** Through which tick one lane has committed in each partition, with the chunks of commits that are still arriving. */
 final class LaneCursors {
     private final long[] cursorsS;
+    private final int shards;
     private final Map<Integer, List<Commit>> staged = new TreeMap<>();
     private long busyUntilS;
     private long lowestS = -1;
 
-    LaneCursors(int partitions, long timeS) {
-        cursorsS = new long[partitions];
+    LaneCursors(Settings settings, long timeS) {
+        shards = settings.ledgerShards();
+        cursorsS = new long[settings.partitions()];
         Arrays.fill(cursorsS, timeS);
     }
 
@@ -71,6 +74,31 @@ final class LaneCursors {
         }
     }
 
+    /** The cursors of a shard's partitions, in order. */
+    long[] ofShard(int shard) {
+        long[] ownS = new long[cursorsS.length / shards];
+        Arrays.setAll(ownS, i -> cursorsS[shard + i * shards]);
+        return ownS;
+    }
+
+    void moveShard(int shard, long[] toS) {
+        for (int i = 0; i < toS.length; i++) {
+            move(shard + i * shards, toS[i]);
+        }
+    }
+
+    void moveAllBut(int shard, long toS) {
+        for (int partition = 0; partition < cursorsS.length; partition++) {
+            if (partition % shards != shard) {
+                move(partition, toS);
+            }
+        }
+    }
+
+    long lowestS(int shard) {
+        return Arrays.stream(ofShard(shard)).min().orElseThrow();
+    }
+
     long cursorS(int partition) {
         return cursorsS[partition];
     }
@@ -96,8 +124,8 @@ final class LaneCursors {
         out.putList(staged.values(), chunks -> out.putList(chunks, chunk -> chunk.write(out)));
     }
 
-    static LaneCursors read(Decoder in, int partitions) {
-        LaneCursors lane = new LaneCursors(partitions, 0);
+    static LaneCursors read(Decoder in, Settings settings) {
+        LaneCursors lane = new LaneCursors(settings, 0);
         lane.busyUntilS = in.getVarint();
         Arrays.setAll(lane.cursorsS, partition -> in.getVarint());
         in.getList(chunks -> chunks.getList(Commit::read))

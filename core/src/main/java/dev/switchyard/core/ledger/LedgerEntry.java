@@ -14,35 +14,56 @@ import org.jspecify.annotations.Nullable;
  * An entry in the ledger's log. Its parts apply in this order. One with no parts is a read barrier.
  *
  * @param id lets the leader that wrote it know it again
+ * @param reports for the root of a sharded ledger
+ * @param root for a shard: how far it may take each lane to have committed in all other shards
  * @param expire for each size, the first window that retention keeps
  */
 public record LedgerEntry(
         long id,
         @Nullable Advance advance,
         List<Commit> commits,
+        List<ShardReport> reports,
+        List<Cursors.Cursor> root,
         List<Window> expire,
         @Nullable RestoreSlice restore) {
     private static final int FORMAT = 1;
 
+    /** Adds the parts of a sharded ledger at the end. */
+    private static final int SHARDED_FORMAT = 2;
+
+    boolean movesCursors() {
+        return advance != null || !commits.isEmpty() || !reports.isEmpty() || !root.isEmpty();
+    }
+
     public Bytes encode() {
         Encoder out = new Encoder(64 + commits.stream().mapToInt(Commit::bytes).sum());
-        out.putByte(FORMAT).putFixed(id).putBoolean(advance != null);
+        boolean sharded = !reports.isEmpty() || !root.isEmpty();
+        out.putByte(sharded ? SHARDED_FORMAT : FORMAT).putFixed(id).putBoolean(advance != null);
         if (advance != null) {
             advance.write(out);
         }
         out.putList(commits, commit -> commit.write(out))
                 .putList(expire, out::putJson)
                 .putBoolean(restore != null);
-        return (restore == null ? out : restore.write(out)).bytes();
+        if (restore != null) {
+            restore.write(out);
+        }
+        if (sharded) {
+            out.putList(reports, out::putJson).putList(root, cursor -> cursor.write(out));
+        }
+        return out.bytes();
     }
 
     public static LedgerEntry decode(Bytes bytes) {
-        Decoder in = new Decoder(bytes).expectFormat(FORMAT, "a ledger entry");
-        return new LedgerEntry(
-                in.getFixed(),
-                in.getBoolean() ? Advance.read(in) : null,
-                in.getList(Commit::read),
-                in.getList(window -> window.getJson(Window.class)),
-                in.getBoolean() ? RestoreSlice.read(in) : null);
+        boolean sharded = new Decoder(bytes).getByte() == SHARDED_FORMAT;
+        Decoder in = new Decoder(bytes).expectFormat(sharded ? SHARDED_FORMAT : FORMAT, "a ledger entry");
+        long id = in.getFixed();
+        Advance advance = in.getBoolean() ? Advance.read(in) : null;
+        List<Commit> commits = in.getList(Commit::read);
+        List<Window> expire = in.getList(window -> window.getJson(Window.class));
+        RestoreSlice restore = in.getBoolean() ? RestoreSlice.read(in) : null;
+        List<ShardReport> reports = sharded ? in.getList(report -> report.getJson(ShardReport.class)) : List.of();
+        List<Cursors.Cursor> root = sharded ? in.getList(Cursors.Cursor::read) : List.of();
+        return new LedgerEntry(id, advance, commits, reports, root, expire, restore);
     }
 }

@@ -1,8 +1,7 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.Log;
-import dev.switchyard.core.backup.RestoreSlice;
-import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.control.Retention;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Window;
@@ -33,8 +32,7 @@ public final class LedgerLeader {
         void inDoubt();
     }
 
-    private record Request(
-            List<Commit> commits, @Nullable RestoreSlice slice, long neededS, long sinceMs, Reply reply) {}
+    private record Request(Offer offer, int bytes, long sinceMs, Reply reply) {}
 
     private record Sent(long sinceMs, List<Request> requests) {}
 
@@ -43,6 +41,7 @@ public final class LedgerLeader {
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private final Map<Long, Sent> inFlight = new LinkedHashMap<>();
     private List<Window> expire = List.of();
+    private List<Cursors.Cursor> root = List.of();
     private long nextId;
     private long sentS;
     private long sentEpoch;
@@ -54,32 +53,29 @@ public final class LedgerLeader {
         nextId = nonce;
     }
 
-    /** Call {@link #poll} afterwards. */
-    public void read(long nowMs, Reply reply) {
-        commit(List.of(), nowMs, reply);
-    }
-
-    /** Confirmation means only that they were offered: the cursors say which were taken. Call {@link #poll} afterwards. */
-    public void commit(List<Commit> commits, long nowMs, Reply reply) {
-        long neededS = commits.stream().mapToLong(Commit::toS).max().orElse(0);
-        enqueue(new Request(commits, null, neededS, nowMs, reply));
-    }
-
-    /** {@link LedgerReads#restoreProgress} says what became of it. Call {@link #poll} afterwards. */
-    public void restore(RestoreSlice slice, long nowMs, Reply reply) {
-        enqueue(new Request(List.of(), slice, 1, nowMs, reply));
-    }
-
-    private void enqueue(Request request) {
+    /** Confirmation means only that it was offered: the reads say what was taken. Call {@link #poll} afterwards. */
+    public void offer(Offer offer, long nowMs, Reply reply) {
         if (resigned || waiting.size() >= MAX_WAITING) {
-            request.reply.inDoubt();
+            reply.inDoubt();
         } else {
-            waiting.add(request);
+            waiting.add(new Request(offer, offer.bytes(), nowMs, reply));
         }
     }
 
     /** The next entry carries it. */
-    public void expire(List<Window> firstKept) {
+    void followRoot(List<Cursors.Cursor> everywhere) {
+        root = everywhere;
+    }
+
+    /** The next entry drops what is past retention. A shard drops what the root has dropped instead. */
+    public void retain(Retention retention) {
+        if (!state.isShard()) {
+            expire(state.reads().expiring(retention));
+        }
+    }
+
+    /** The next entry carries it. */
+    void expire(List<Window> firstKept) {
         expire = firstKept;
     }
 
@@ -114,13 +110,9 @@ public final class LedgerLeader {
         int bytes = 0;
         for (int left = waiting.size(); left > 0; left--) {
             Request request = waiting.remove();
-            // A slice counts as a full entry, since an entry holds only one.
-            int more = request.slice != null
-                    ? MAX_COMMIT_BYTES
-                    : request.commits.stream().mapToInt(Commit::bytes).sum();
-            if (request.neededS <= sentS && (bytes == 0 || bytes + more <= MAX_COMMIT_BYTES)) {
+            if (request.offer.neededS() <= sentS && (bytes == 0 || bytes + request.bytes <= MAX_COMMIT_BYTES)) {
                 ready.add(request);
-                bytes += more;
+                bytes += request.bytes;
             } else {
                 waiting.add(request);
             }
@@ -131,14 +123,10 @@ public final class LedgerLeader {
     private void append(@Nullable Advance advance, List<Request> requests, long nowMs) {
         long id = nextId++;
         inFlight.put(id, new Sent(nowMs, requests));
-        List<Commit> commits =
-                requests.stream().flatMap(request -> request.commits.stream()).toList();
-        RestoreSlice slice = requests.stream()
-                .map(Request::slice)
-                .filter(Objects::nonNull)
-                .findAny()
-                .orElse(null);
-        log.append(new LedgerEntry(id, advance, commits, expire, slice).encode(), () -> doubt(id));
+        Offer all = Offer.join(requests.stream().map(Request::offer).toList());
+        LedgerEntry entry = new LedgerEntry(id, advance, all.commits(), all.reports(), root, expire, all.slice());
+        log.append(entry.encode(), () -> doubt(id));
+        root = List.of();
         expire = List.of();
     }
 

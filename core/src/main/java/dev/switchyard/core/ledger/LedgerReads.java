@@ -30,6 +30,7 @@ public final class LedgerReads {
     private final Archive archive;
     private final Restoration restoration;
     private final Shadows shadows;
+    private final RootDesk rootDesk;
     private final long ignoredCommits;
     private final long refusedCommits;
     private final long memoryLimitBytes;
@@ -41,6 +42,7 @@ public final class LedgerReads {
             Archive archive,
             Restoration restoration,
             Shadows shadows,
+            RootDesk rootDesk,
             long ignoredCommits,
             long refusedCommits,
             long memoryLimitBytes) {
@@ -50,6 +52,7 @@ public final class LedgerReads {
         this.archive = archive;
         this.restoration = restoration;
         this.shadows = shadows;
+        this.rootDesk = rootDesk;
         this.ignoredCommits = ignoredCommits;
         this.refusedCommits = refusedCommits;
         this.memoryLimitBytes = memoryLimitBytes;
@@ -66,7 +69,7 @@ public final class LedgerReads {
 
     /** A null tenant means all. */
     public WindowRows window(Window window, @Nullable String tenant) {
-        return windowLater(window, tenant, true).get();
+        return windowLater(window, Selection.of(tenant), true).get();
     }
 
     /**
@@ -74,8 +77,33 @@ public final class LedgerReads {
      *
      * @param traced false if the ticks of its amendments may be left out; they are most of a month's read
      */
-    public Supplier<WindowRows> windowLater(Window window, @Nullable String tenant, boolean traced) {
-        return book.read(window, tenant, traced);
+    public Supplier<WindowRows> windowLater(Window window, Selection rows, boolean traced) {
+        return narrowed(book.read(window, rows.tenant(), traced), rows);
+    }
+
+    private static Supplier<WindowRows> narrowed(Supplier<WindowRows> read, Selection rows) {
+        return () -> read.get().narrowedTo(rows.buckets());
+    }
+
+    /**
+     * A shard's rows of windows as the root has shown them, for any thread to get. None if this replica is before or past
+     * one of those states, in which case the reader starts again at the root.
+     */
+    public List<Supplier<WindowRows>> shardRowsLater(List<AsOf> windows, Selection rows) {
+        List<Supplier<WindowRows>> found = new ArrayList<>();
+        for (AsOf wanted : windows) {
+            Supplier<WindowRows> read = book.readAsOf(wanted, rows.tenant());
+            if (read == null) {
+                return List.of();
+            }
+            found.add(narrowed(read, rows));
+        }
+        return found;
+    }
+
+    /** The root's answer to a shard. */
+    public Standing standing(int shard) {
+        return rootDesk.standing(shard);
     }
 
     /** Empty until the window opens. */
@@ -156,12 +184,20 @@ public final class LedgerReads {
                 recent.add(state(Window.containing(sizeS, progress.timeS() - back * sizeS)));
             }
         }
+        LedgerVitals vitals = rootDesk.withShards(vitals());
         return new LedgerSummary(
                 progress.timeS(),
                 progress.routing().newestNumber(),
                 lanes,
                 recent,
                 shadows.comparisons(),
+                vitals.ignoredCommits(),
+                vitals.refusedCommits(),
+                vitals.memory());
+    }
+
+    LedgerVitals vitals() {
+        return new LedgerVitals(
                 ignoredCommits,
                 refusedCommits,
                 new LedgerSummary.Memory(book.memoryBytes(), memoryLimitBytes, holdAfterS() < progress.timeS()));

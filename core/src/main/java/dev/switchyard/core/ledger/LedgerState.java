@@ -8,6 +8,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
@@ -18,7 +19,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What every replica of the ledger builds from its log. It applies each commit once, in order, whoever sends it. */
+/**
+ * What every replica of the ledger builds from its log. It applies each commit once, in order, whoever sends it.
+ *
+ * <p>In a sharded ledger, each shard does so for its own partitions. The root takes their reports instead of commits,
+ * and so decides what readers see of each window without holding a row.
+ */
 public final class LedgerState {
     private static final int FORMAT = 1;
 
@@ -26,11 +32,13 @@ public final class LedgerState {
     private record Checked(Window window, Share rows) {}
 
     private final Settings settings;
+
     private final Progress progress;
     private final Archive archive;
     private final Restoration restoration;
     private final WindowBook book;
     private final Shadows shadows;
+    private final RootDesk rootDesk;
     private final Consumer<String> alarm;
     private @Nullable LedgerLeader leader;
     private long ignoredCommits;
@@ -38,18 +46,17 @@ public final class LedgerState {
     private long memoryLimitBytes = Long.MAX_VALUE;
 
     /** The alarm hears of refused commits, which only a bug can cause. */
-    public LedgerState(Settings settings, SealedStore sealed, Consumer<String> alarm) {
-        this(settings, false, sealed, alarm);
-    }
+    public LedgerState(
+            Settings settings, GroupId group, boolean awaitsRestore, SealedStore sealed, Consumer<String> alarm) {
 
-    public LedgerState(Settings settings, boolean awaitsRestore, SealedStore sealed, Consumer<String> alarm) {
         this.settings = settings;
         this.alarm = alarm;
-        progress = new Progress(settings);
+        progress = new Progress(settings, group);
         archive = new Archive(sealed);
         restoration = new Restoration(settings, progress, awaitsRestore);
         book = new WindowBook(settings, progress, archive, restoration);
-        shadows = new Shadows(settings);
+        shadows = new Shadows(settings, settings.ledgerShards() > 1 && !group.isLedgerShard());
+        rootDesk = new RootDesk(progress, book, shadows, archive);
     }
 
     /** Past this much in unsealed windows, {@link Cursors#toFeed} holds workers back. Replicas need not agree on it. */
@@ -67,7 +74,9 @@ public final class LedgerState {
                     .forEach(tickS -> progress.tick(tickS, shadows));
         }
         entry.commits().forEach(this::take);
-        if (advance != null || !entry.commits().isEmpty()) {
+        entry.reports().forEach(rootDesk::take);
+        entry.root().forEach(everywhere -> shardDesk().followRoot(everywhere));
+        if (entry.movesCursors()) {
             book.settle();
             shadows.settle(timeS(), progress.routing(), progress::isFinal, progress::lowestS);
         }
@@ -83,7 +92,7 @@ public final class LedgerState {
     private void take(Commit chunk) {
         LaneCursors cursors = progress.lanes().get(chunk.lane());
         // Before its tick, the epochs that decide its rows may be missing.
-        if (cursors == null || chunk.toS() > timeS() || !cursors.isNext(chunk)) {
+        if (!progress.holds(chunk.partition()) || cursors == null || chunk.toS() > timeS() || !cursors.isNext(chunk)) {
             ignoredCommits += chunk.last() ? 1 : 0;
             return;
         }
@@ -165,7 +174,7 @@ public final class LedgerState {
         return progress.routing().newestNumber();
     }
 
-    /** A view that is linearizable only inside {@link LedgerLeader#read}. */
+    /** A view that is linearizable only inside {@link LedgerLeader.Reply#confirmed}. */
     public LedgerReads reads() {
         return new LedgerReads(
                 settings,
@@ -174,9 +183,18 @@ public final class LedgerState {
                 archive,
                 restoration,
                 shadows,
+                rootDesk,
                 ignoredCommits,
                 refusedCommits,
                 memoryLimitBytes);
+    }
+
+    boolean isShard() {
+        return progress.group().isLedgerShard();
+    }
+
+    ShardDesk shardDesk() {
+        return new ShardDesk(progress.group().shard(), progress, book, shadows);
     }
 
     /** Starts to lead. The nonce must be far from every other leader's, past and future. */

@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A window that has rows and is not sealed. Amendments wait here unseen until every owner has committed their tick. */
@@ -81,6 +83,37 @@ final class LiveWindow {
         return () -> own;
     }
 
+    /** As {@link #rows}, with the waiting amendments through a tick. All tenants' rows come as a block for each bucket. */
+    Supplier<List<Bytes>> rowsThrough(long tickS, @Nullable String tenant) {
+        Supplier<Bytes> shown = rows(tenant);
+        List<Bytes> amendments =
+                amendments(waiting.headMap(tickS, true)).map(Amendment::rows).toList();
+        return () -> {
+            RowTable sum = new RowTable();
+            sum.addAll(shown.get());
+            amendments.forEach(rows -> sum.addAll(tenant == null ? rows : RowReader.rowsOf(tenant, rows)));
+            return tenant == null ? List.copyOf(SealedStore.byBucket(sum::block).values()) : List.of(sum.encode());
+        };
+    }
+
+    /** What a version has added after a tick at which nothing later was revealed: amendments only through another. */
+    Stream<Mark> marks(String version, long closesAtS, long afterS, long throughS) {
+
+        Stream<Mark> beforeClose = afterS >= closesAtS
+                ? Stream.empty()
+                : builds.getOrDefault(version, Set.of()).stream().map(build -> new Mark(window, closesAtS, build));
+        return Stream.concat(
+                beforeClose,
+                amendments(waiting.subMap(afterS, false, Math.max(afterS, throughS), true))
+                        .filter(each -> each.version.equals(version))
+                        .map(each -> new Mark(window, each.tickS, each.build))
+                        .distinct());
+    }
+
+    private static Stream<Amendment> amendments(Map<Long, List<Amendment>> byTick) {
+        return byTick.values().stream().flatMap(List::stream);
+    }
+
     /** Whether readers can see a row, once the window is final. */
     boolean hasRows() {
         return !builds.isEmpty();
@@ -121,7 +154,7 @@ final class LiveWindow {
     void write(Encoder out) {
         header(false, 0, 0).write(out).putBytes(table.get().encode());
         out.putList(
-                waiting.values().stream().flatMap(List::stream).toList(),
+                amendments(waiting).toList(),
                 each -> out.putVarint(each.tickS)
                         .putString(each.version)
                         .putString(each.build)

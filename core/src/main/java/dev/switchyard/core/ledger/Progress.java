@@ -6,16 +6,19 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** The ledger's copy of log time and routing, and how far every lane has committed: all that decides a window's state. */
 final class Progress {
     private final Settings settings;
+    private final GroupId group;
     private final Map<Lane, LaneCursors> lanes = new TreeMap<>();
     private long timeS;
     private long firstTickS;
@@ -23,8 +26,18 @@ final class Progress {
     /** Only the epochs that unsealed windows can need, so that a tick's cost does not grow with history. */
     private Routing recent = Routing.EMPTY;
 
-    Progress(Settings settings) {
+    Progress(Settings settings, GroupId group) {
         this.settings = settings;
+        this.group = group;
+    }
+
+    GroupId group() {
+        return group;
+    }
+
+    /** Whether this group holds the rows of a partition, or of a bucket. */
+    boolean holds(int partitionOrBucket) {
+        return settings.ledgerOf(partitionOrBucket).equals(group);
     }
 
     /** A lane's cursors start with its first epoch, which precedes every tick at which it can have a row. */
@@ -32,9 +45,7 @@ final class Progress {
         routing = routing.with(epochs);
         recent = recent.with(epochs);
         for (Epoch epoch : epochs) {
-            epoch.lanes()
-                    .forEach(lane ->
-                            lanes.computeIfAbsent(lane, added -> new LaneCursors(settings.partitions(), timeS)));
+            epoch.lanes().forEach(lane -> lanes.computeIfAbsent(lane, added -> new LaneCursors(settings, timeS)));
         }
     }
 
@@ -71,18 +82,31 @@ final class Progress {
         return timeS > 0 && window.startS() <= timeS;
     }
 
+    LaneCursors cursors(Lane lane) {
+        return Objects.requireNonNull(lanes.get(lane));
+    }
+
     long lowestS(Lane lane) {
-        return Objects.requireNonNull(lanes.get(lane)).lowestS();
+        return cursors(lane).lowestS();
     }
 
     /** The tick through which all of this window's owners have committed in every partition. */
     long committedS(Window window) {
+        return committedS(window, LaneCursors::lowestS);
+    }
+
+    /** The same for this shard's partitions alone. */
+    long committedHereS(Window window) {
+        return committedS(window, cursors -> cursors.lowestS(group.shard()));
+    }
+
+    private long committedS(Window window, ToLongFunction<LaneCursors> lowestOf) {
         if (!hasOpened(window)) {
             return Long.MIN_VALUE;
         }
         long lowestS = Long.MAX_VALUE;
         for (String owner : routing.at(window.startS()).owners().keySet()) {
-            lowestS = Math.min(lowestS, lowestS(Lane.owner(owner)));
+            lowestS = Math.min(lowestS, lowestOf.applyAsLong(cursors(Lane.owner(owner))));
         }
         return lowestS;
     }
@@ -119,7 +143,7 @@ final class Progress {
         routing = in.getJson(Routing.class);
         recent = timeS == 0 ? routing : routing.prunedAt(timeS, settings);
         for (int left = in.getInt(); left > 0; left--) {
-            lanes.put(in.getJson(Lane.class), LaneCursors.read(in, settings.partitions()));
+            lanes.put(in.getJson(Lane.class), LaneCursors.read(in, settings));
         }
     }
 }

@@ -9,6 +9,7 @@ import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Encoder;
@@ -17,6 +18,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class Restoration {
 
     private final Settings settings;
     private final Progress progress;
+
     private final boolean wanted;
     private BackupParser parser = new BackupParser();
     private String backup = "";
@@ -122,7 +125,9 @@ final class Restoration {
         if (record instanceof Start start) {
             check(start);
         } else if (record instanceof Sealed sealed) {
-            archive.put(sealed.header(), sealed.byBucket());
+            SortedMap<Integer, Bytes> own = sealed.byBucket();
+            own.keySet().removeIf(bucket -> !progress.holds(bucket));
+            archive.put(sealed.header(), own);
         } else if (record instanceof End end) {
             end.keptFromS().forEach((sizeS, startS) -> archive.dropBefore(new Window(sizeS, startS)));
         }

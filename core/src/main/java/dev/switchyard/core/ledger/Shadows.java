@@ -12,6 +12,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -21,15 +23,31 @@ final class Shadows {
     private static final int LISTED_DIFFERENCES = 100;
     private static final long LEAST_PATIENCE_S = 30;
 
-    /** The shadow has no rows for it in commits through {@code openedAfterS}. */
-    private record Pending(Window window, Lane lane, long openedAfterS, LazyTable owners, LazyTable shadow) {}
+    /**
+     * The shadow has no rows for it in commits through {@code openedAfterS}.
+     *
+     * @param parts on the root, which has no rows: the shards' comparisons
+     */
+    private record Pending(
+            Window window,
+            Lane lane,
+            long openedAfterS,
+            LazyTable owners,
+            LazyTable shadow,
+            Map<Integer, Comparison> parts) {
+        Standing.Awaited name() {
+            return new Standing.Awaited(window, lane.version());
+        }
+    }
 
     private final Settings settings;
+    private final boolean isRoot;
     private final List<Pending> pending = new ArrayList<>();
     private final ArrayDeque<Comparison> finished = new ArrayDeque<>();
 
-    Shadows(Settings settings) {
+    Shadows(Settings settings, boolean isRoot) {
         this.settings = settings;
+        this.isRoot = isRoot;
     }
 
     /** Windows that a jump passes over are not compared. */
@@ -37,7 +55,8 @@ final class Shadows {
         Window window = Window.containing(settings.smallestS(), toS);
         if (window.startS() > fromS) {
             for (String version : routing.at(window.startS()).shadows().keySet()) {
-                pending.add(new Pending(window, Lane.shadowOf(version), fromS, new LazyTable(), new LazyTable()));
+                pending.add(new Pending(
+                        window, Lane.shadowOf(version), fromS, new LazyTable(), new LazyTable(), new TreeMap<>()));
             }
         }
     }
@@ -65,11 +84,28 @@ final class Shadows {
         }
     }
 
+    void addPart(int shard, Comparison part) {
+        pending.stream()
+                .filter(each -> each.name().equals(new Standing.Awaited(part.window(), part.version())))
+                .forEach(each -> each.parts.put(shard, part));
+    }
+
+    List<Standing.Awaited> awaitedFrom(int shard) {
+        return pending.stream()
+                .filter(each -> !each.parts.containsKey(shard))
+                .map(Pending::name)
+                .toList();
+    }
+
     boolean tidy() {
         return pending.stream().anyMatch(each -> each.owners.step() || each.shadow.step());
     }
 
     void settle(long timeS, Routing routing, Predicate<Window> isFinal, ToLongFunction<Lane> lowestCursorS) {
+        if (isRoot) {
+            pending.removeIf(each -> join(each) || timeS > givesUpAtS(each.window) + LEAST_PATIENCE_S);
+            return;
+        }
         for (Iterator<Pending> open = pending.iterator(); open.hasNext(); ) {
             Pending each = open.next();
             long closesAtS = settings.closesAtS(each.window);
@@ -86,13 +122,26 @@ final class Shadows {
                         each.shadow.get(),
                         LISTED_DIFFERENCES));
                 open.remove();
-            } else if (timeS > closesAtS + Math.max(LEAST_PATIENCE_S, settings.smallestS())) {
+            } else if (timeS > givesUpAtS(each.window)) {
                 if (ownersDone) { // Otherwise the delay says nothing about the shadow.
                     finish(new Comparison(each.window, epoch.number(), version, false, closesAtS, 0, 0, 0, List.of()));
                 }
                 open.remove();
             }
         }
+    }
+
+    private long givesUpAtS(Window window) {
+        return settings.closesAtS(window) + Math.max(LEAST_PATIENCE_S, settings.smallestS());
+    }
+
+    /** Only shards judge a shadow too slow. If one of them says nothing, neither does the root. */
+    private boolean join(Pending comparison) {
+        boolean whole = comparison.parts.size() == settings.ledgerShards();
+        if (whole) {
+            finish(Differences.join(comparison.parts.values(), LISTED_DIFFERENCES));
+        }
+        return whole;
     }
 
     private void finish(Comparison comparison) {
@@ -111,13 +160,31 @@ final class Shadows {
         out.putList(pending, each -> {
             out.putJson(each.window).putJson(each.lane).putVarint(each.openedAfterS);
             out.putBytes(each.owners.get().encode()).putBytes(each.shadow.get().encode());
+            if (isRoot) {
+                out.putList(
+                        each.parts.entrySet(),
+                        part -> out.putVarint(part.getKey()).putJson(part.getValue()));
+            }
         });
     }
 
     void read(Decoder in) {
         finished.addAll(in.getList(each -> each.getJson(Comparison.class)));
         pending.addAll(in.getList(each -> new Pending(
-                each.getJson(Window.class), each.getJson(Lane.class), each.getVarint(), table(each), table(each))));
+                each.getJson(Window.class),
+                each.getJson(Lane.class),
+                each.getVarint(),
+                table(each),
+                table(each),
+                parts(each))));
+    }
+
+    private Map<Integer, Comparison> parts(Decoder in) {
+        Map<Integer, Comparison> parts = new TreeMap<>();
+        for (int left = isRoot ? in.getInt() : 0; left > 0; left--) {
+            parts.put(in.getInt(), in.getJson(Comparison.class));
+        }
+        return parts;
     }
 
     private static LazyTable table(Decoder in) {

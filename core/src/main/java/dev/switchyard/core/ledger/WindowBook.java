@@ -2,6 +2,7 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every window that has rows: the live ones in memory and the sealed ones in the store. An empty window costs nothing. */
@@ -53,6 +55,26 @@ final class WindowBook {
         }
     }
 
+    /** On the root: notes rows that a shard holds. */
+    void mark(String version, Mark mark) {
+        LiveWindow target = live.computeIfAbsent(mark.window(), LiveWindow::new);
+        if (isAmendment(mark)) {
+            target.amend(mark.tickS(), version, mark.build(), Share.all(Bytes.EMPTY));
+        } else {
+            target.add(version, mark.build(), Share.all(Bytes.EMPTY));
+        }
+    }
+
+    boolean isAmendment(Mark mark) {
+        return mark.tickS() > settings.closesAtS(mark.window());
+    }
+
+    /** On a shard: where a version has added rows after one tick, amendments only through another. */
+    Stream<Mark> marks(String version, long afterS, long throughS) {
+        return live.values().stream()
+                .flatMap(each -> each.marks(version, settings.closesAtS(each.window), afterS, throughS));
+    }
+
     /** Brings every live window up to the cursors. Reads rely on this having run after the last commit. */
     void settle() {
         position = Math.max(position, restoration.leastPosition());
@@ -62,9 +84,9 @@ final class WindowBook {
             if (committedS < settings.closesAtS(each.window)) {
                 continue;
             }
-            boolean amended = each.reveal(committedS);
-            boolean appears = each.position == 0 && each.hasRows();
             boolean seals = committedS >= settings.sealsAtS(each.window);
+            boolean amended = each.reveal(lastTickShown(each.window, committedS));
+            boolean appears = each.position == 0 && each.hasRows();
             if (appears && each.window.sizeS() == settings.smallestS()) {
                 noteTraffic(each);
             }
@@ -77,6 +99,11 @@ final class WindowBook {
             }
         }
         memoryBytes = live.values().stream().mapToLong(LiveWindow::memoryBytes).sum();
+    }
+
+    /** After an outage, the tick that seals a window, and so its last amendment, is later than its sealing time. */
+    private long lastTickShown(Window window, long asOfS) {
+        return asOfS >= settings.sealsAtS(window) ? Long.MAX_VALUE : asOfS;
     }
 
     boolean tidy() {
@@ -166,6 +193,23 @@ final class WindowBook {
         }
         Supplier<Bytes> rows = held == null ? () -> Bytes.EMPTY : held.rows(tenant);
         return () -> new WindowRows(window, header, false, origin, List.of(rows.get()));
+    }
+
+    /** On a shard: as {@link #read}, for a state that the root has shown. Null if this replica is before it or past it. */
+    @Nullable
+    Supplier<WindowRows> readAsOf(AsOf wanted, @Nullable String tenant) {
+        Window window = wanted.window();
+        long throughS = lastTickShown(window, wanted.tickS());
+        boolean reached = progress.committedHereS(window) >= wanted.tickS() || restoration.eraOf(window) != null;
+        if (!reached || restoration.hides(window) || progress.committedS(window) > throughS) {
+            return null;
+        }
+        LiveWindow held = live.get(window);
+        if (held == null && isSealed(window)) {
+            return read(window, tenant, false);
+        }
+        Supplier<List<Bytes>> rows = held == null ? List::of : held.rowsThrough(throughS, tenant);
+        return () -> new WindowRows(window, null, false, Origin.OWN, rows.get());
     }
 
     long position() {

@@ -1,17 +1,12 @@
 package dev.switchyard.core.ledger;
 
-import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,37 +16,36 @@ import org.jspecify.annotations.Nullable;
  */
 public record WindowRows(
         Window window, @Nullable WindowHeader header, boolean expired, Origin origin, List<Bytes> blocks) {
-    /** The epochs, by number, must include the header's. */
-    public WindowView view(Map<Long, Epoch> epochs) {
-        List<Total> totals = header == null ? List.of() : totals(Objects.requireNonNull(epochs.get(header.epoch())));
-        return new WindowView(window, header, expired, origin, totals);
+    /** The root's read, completed by the shards' rows as of its header. */
+    public WindowRows withParts(List<WindowRows> parts) {
+        return parts.stream().anyMatch(WindowRows::expired)
+                ? new WindowRows(window, null, true, origin, List.of())
+                : withBlocks(
+                        parts.stream().flatMap(part -> part.blocks.stream()).toList());
     }
 
-    /** Sorts tenants and not rows, which are several times as many. */
-    private List<Total> totals(Epoch epoch) {
-        Map<String, List<Total>> byTenant = new HashMap<>();
-        Map<String, String> meters = new HashMap<>();
-        for (Bytes block : blocks) {
-            for (RowReader row = new RowReader(block); row.next(); ) {
-                String tenant = row.tenant();
-                List<Total> own = byTenant.computeIfAbsent(tenant, name -> new ArrayList<>(4));
-                int bucket = row.bucket();
-                own.add(new Total(
-                        own.isEmpty() ? tenant : own.get(0).tenant(),
-                        meters.computeIfAbsent(row.meter(), name -> name),
-                        bucket,
-                        epoch.owner(bucket),
-                        row.count(),
-                        row.sum().toBigDecimal()));
-            }
-        }
-        List<Total> totals = new ArrayList<>();
-        for (String tenant : byTenant.keySet().stream().sorted().toList()) {
-            List<Total> own = Objects.requireNonNull(byTenant.get(tenant));
-            own.sort(Comparator.comparing(Total::meter));
-            totals.addAll(own);
-        }
-        return totals;
+    /** Whether the window has visible rows, here or in shards. */
+    public boolean hasRows() {
+        return header != null && header.position() > 0;
+    }
+
+    /** Null means all. */
+    public WindowRows narrowedTo(@Nullable BucketSet buckets) {
+        return buckets == null
+                ? this
+                : withBlocks(blocks.stream()
+                        .map(block -> new Share(block, buckets).own())
+                        .filter(block -> !block.isEmpty())
+                        .toList());
+    }
+
+    private WindowRows withBlocks(List<Bytes> others) {
+        return new WindowRows(window, header, expired, origin, others);
+    }
+
+    /** It must have its owners if it is final. */
+    public WindowView view(@Nullable Epoch owners) {
+        return new WindowView(window, header, expired, origin, new Totals(blocks, owners));
     }
 
     public void write(Encoder out) {

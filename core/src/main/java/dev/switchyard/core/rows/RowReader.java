@@ -55,6 +55,21 @@ public final class RowReader {
         return true;
     }
 
+    /** Reads the row that starts there in the block's array. */
+    RowReader moveTo(int offset) {
+        in.moveTo(offset);
+        next();
+        return this;
+    }
+
+    public Bytes tenantBytes() {
+        return new Bytes(array(), tenantOffset, tenantLength);
+    }
+
+    public Bytes meterBytes() {
+        return new Bytes(array(), meterOffset, meterLength);
+    }
+
     byte[] array() {
         return in.array();
     }

@@ -2,6 +2,7 @@ package dev.switchyard.server.audit;
 
 import dev.switchyard.core.ledger.Differences;
 import dev.switchyard.core.ledger.Origin;
+import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.Total;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.rows.RowTable;
@@ -94,7 +95,7 @@ public final class Audits {
     }
 
     private CompletableFuture<AuditReport> audit(Window window, @Nullable String version) {
-        return ledger.window(window, null, Duration.ZERO).thenCompose(view -> {
+        return ledger.window(window, Selection.ALL, Duration.ZERO).thenCompose(view -> {
             WindowHeader header = view.header();
             if (header == null) {
                 throw new Problem(409, window + (view.expired() ? " has expired" : " is not final yet"));

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
@@ -16,8 +17,11 @@ import java.util.Map;
 public record Response(int status, String contentType, Bytes body, Map<String, String> headers) {
     static final String JSON = "application/json";
 
-    private static final ObjectMapper MAPPER =
-            Json.MAPPER.copy().registerModule(new SimpleModule().addSerializer(BigDecimal.class, new SumSerializer()));
+    private static final ObjectMapper MAPPER = Json.MAPPER
+            .copy()
+            .registerModule(new SimpleModule()
+                    .addSerializer(BigDecimal.class, new SumSerializer())
+                    .addSerializer(Totals.class, new TotalsSerializer()));
 
     /** With status 200. Decimals become strings without an exponent, which no client can round by accident. */
     public static Response json(Object value) {
@@ -32,10 +36,14 @@ public record Response(int status, String contentType, Bytes body, Map<String, S
         return new Response(status, contentType, body, Map.of());
     }
 
+    static String plain(BigDecimal sum) {
+        return (sum.scale() > 0 ? sum.stripTrailingZeros() : sum).toPlainString();
+    }
+
     private static final class SumSerializer extends JsonSerializer<BigDecimal> {
         @Override
         public void serialize(BigDecimal sum, JsonGenerator json, SerializerProvider unused) throws IOException {
-            json.writeString((sum.scale() > 0 ? sum.stripTrailingZeros() : sum).toPlainString());
+            json.writeString(plain(sum));
         }
     }
 }

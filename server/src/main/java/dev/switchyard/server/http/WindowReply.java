@@ -1,7 +1,7 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.core.ledger.Origin;
-import dev.switchyard.core.ledger.Total;
+import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
 import java.time.Instant;
@@ -19,14 +19,14 @@ record WindowReply(
         @Nullable Long epoch,
         @Nullable List<Instant> amendedAt,
         @Nullable Map<String, List<String>> builds,
-        @Nullable List<Total> totals) {
+        @Nullable Totals totals) {
 
     static WindowReply pending(@Nullable Instant start) {
         return new WindowReply(start, "pending", null, null, null, null, null, null, null);
     }
 
     /** @param traced whether to list the amendments and builds, of which a month of windows would be mostly made */
-    static WindowReply of(WindowHeader header, Origin origin, boolean traced, List<Total> totals) {
+    static WindowReply of(WindowHeader header, Origin origin, boolean traced, Totals totals) {
         return new WindowReply(
                 Instant.ofEpochSecond(header.window().startS()),
                 origin == Origin.INCOMPLETE ? "incomplete" : "final",

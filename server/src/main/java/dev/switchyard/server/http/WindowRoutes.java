@@ -1,23 +1,23 @@
 package dev.switchyard.server.http;
 
-import dev.switchyard.core.ledger.Total;
+import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.LedgerClient;
-import dev.switchyard.server.metrics.FinalityProbe;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One window's totals and owners. */
@@ -50,43 +50,35 @@ final class WindowRoutes {
 
     private CompletableFuture<Response> totals(Request request) {
         Window window = request.window(settings);
-        String tenant = request.visibleTenant();
-        IntPredicate buckets = buckets(request.optional("buckets"));
+        Selection rows = new Selection(request.visibleTenant(), buckets(request.optional("buckets")));
         boolean incomplete = request.flag("incomplete");
-        if (tenant != null) {
-            return render(ledger.window(window, tenant, request.waitTime()), buckets, incomplete);
+        if (rows.tenant() != null) {
+            return ledger.window(window, rows, request.waitTime())
+                    .thenApplyAsync(view -> render(view, incomplete), renderers);
         }
         // Waiting takes no turn, or a few long polls would hold up every other reader.
-        return ledger.window(window, FinalityProbe.NO_TENANT, request.waitTime())
+        return ledger.window(window, Selection.NONE, request.waitTime())
                 .thenCompose(view -> WindowReply.headerOf(view, incomplete) == null
                         ? CompletableFuture.completedFuture(PENDING)
-                        : wholeWindows.run(
-                                () -> render(ledger.window(window, null, Duration.ZERO), buckets, incomplete)));
+                        : wholeWindows.run(() -> ledger.window(window, rows, Duration.ZERO)
+                                .thenApplyAsync(whole -> render(whole, incomplete), renderers)));
     }
 
-    private CompletableFuture<Response> render(
-            CompletableFuture<WindowView> read, IntPredicate buckets, boolean incomplete) {
-        return read.thenApplyAsync(
-                view -> {
-                    WindowHeader header = WindowReply.headerOf(view, incomplete);
-                    List<Total> rows = view.totals().stream()
-                            .filter(row -> buckets.test(row.bucket()))
-                            .toList();
-                    return header == null ? PENDING : Response.json(WindowReply.of(header, view.origin(), true, rows));
-                },
-                renderers);
+    private static Response render(WindowView view, boolean incomplete) {
+        WindowHeader header = WindowReply.headerOf(view, incomplete);
+        return header == null ? PENDING : Response.json(WindowReply.of(header, view.origin(), true, view.totals()));
     }
 
-    private static IntPredicate buckets(@Nullable String range) {
+    private static @Nullable BucketSet buckets(@Nullable String range) {
         if (range == null) {
-            return bucket -> true;
+            return null;
         }
         Matcher ends = BUCKET_RANGE.matcher(range);
         if (ends.matches()) {
             int first = Integer.parseInt(ends.group(1));
             int last = Integer.parseInt(ends.group(2));
             if (first <= last && last < Partitioner.BUCKETS) {
-                return bucket -> bucket >= first && bucket <= last;
+                return BucketSet.of(IntStream.rangeClosed(first, last));
             }
         }
         throw Problem.badRequest("'buckets' must be a range within 0-" + (Partitioner.BUCKETS - 1));

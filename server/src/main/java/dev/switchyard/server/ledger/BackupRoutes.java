@@ -18,12 +18,12 @@ import java.util.concurrent.CompletableFuture;
 public final class BackupRoutes {
     private final Charter charter;
     private final ClusterLink link;
-    private final RemoteLedger ledger;
+    private final RemoteBackups ledger;
 
     public BackupRoutes(Charter charter, ClusterLink link, RemoteLedger ledger) {
         this.charter = charter;
         this.link = link;
-        this.ledger = ledger;
+        this.ledger = ledger.backups();
     }
 
     public List<Route> routes() {
@@ -48,7 +48,7 @@ public final class BackupRoutes {
     }
 
     private CompletableFuture<Response> windows(Request request) {
-        return ledger.backupFrames(
+        return ledger.frames(
                         request.number("after", 0, Long.MAX_VALUE, 0),
                         request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE))
                 .thenApply(frames -> Response.of(200, "application/octet-stream", frames));

@@ -1,6 +1,7 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.ledger.LedgerSummary;
+import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.core.timeline.Epoch;
@@ -9,12 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Linearizable reads of the ledger from any node. A future fails if the ledger cannot be sure in time. */
 public interface LedgerClient {
-    /** Waits up to {@code wait} for a pending window to turn final. A null tenant means all. */
-    CompletableFuture<WindowView> window(Window window, @Nullable String tenant, Duration wait);
+    /** Waits up to {@code wait} for a pending window to turn final.  */
+    CompletableFuture<WindowView> window(Window window, Selection rows, Duration wait);
 
     /** One tenant's rows in {@code count} consecutive windows. The headers may lack the ticks of their amendments. */
     CompletableFuture<List<WindowView>> usage(String tenant, Window first, int count);

@@ -4,7 +4,11 @@ import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.ledger.ShardReport;
+import dev.switchyard.core.ledger.ShardReporter;
+import dev.switchyard.core.ledger.Standing;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
@@ -22,50 +26,59 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one replica of the ledger on its own thread. */
+/** Runs one replica of the ledger, or of one of its shards, on its own thread. */
 final class LedgerMachine implements ReplicatedMachine {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
     private static final long SNAPSHOT_AFTER_BYTES = 512L << 20;
     private static final long SNAPSHOT_AFTER_S = 600;
-    private static final long EXPIRE_EVERY_MS = 1_000;
+    private static final long REVIEW_EVERY_MS = 1_000;
     private static final long LOOK_MS = 50;
     private static final int MAX_PARKED = 50_000;
-    private static final long MEMORY_LIMIT_BYTES =
-            Long.getLong("switchyard.ledgerMemoryBytes", Runtime.getRuntime().maxMemory() * 2 / 5);
+
+    /** What the node gives each of them. */
+    record Shared(
+            Charter charter,
+            ClusterLink link,
+            Executor readers,
+            RemoteLedger root,
+            LongSupplier memoryLimitBytes,
+            Consumer<LedgerMachine> onClose) {}
 
     /** It has passed its barrier, so any later state is a linearizable answer. */
     private record Parked(Question question, long untilMs, CompletableFuture<Bytes> reply) {}
 
     private record Open(LedgerState state, WriteBehindStore sealed) {}
 
+    private final GroupId group;
     private final Path folder;
     private final Settings settings;
-    private final boolean awaitsRestore;
-    private final Executor readers;
+
     private final Replica replica;
-    private final ClusterLink link;
+    private final Shared node;
     private final Loop loop = new Loop("ledger");
     private final List<Parked> parked = new ArrayList<>();
     private @Nullable Open open;
     private volatile @Nullable LedgerLeader leader;
+    private @Nullable ShardReporter reporter;
     private long bytesSinceSnapshot;
     private long snapshotAtS;
     private boolean tidying;
 
-    LedgerMachine(Path folder, Charter charter, Executor readers, Replica replica, ClusterLink link) {
+    LedgerMachine(GroupId group, Path folder, Replica replica, Shared node) {
+        this.group = group;
         this.folder = folder;
-        settings = charter.settings();
-        awaitsRestore = charter.awaitsRestore();
-        this.readers = readers;
         this.replica = replica;
-        this.link = link;
+        this.node = node;
+        settings = node.charter.settings();
         loop.every(LOOK_MS, this::poll);
-        loop.every(EXPIRE_EVERY_MS, this::expire);
+        loop.every(REVIEW_EVERY_MS, this::review);
     }
 
     static RpcException notLeader() {
@@ -77,9 +90,13 @@ final class LedgerMachine implements ReplicatedMachine {
         loop.await(() -> {
             shut();
             WriteBehindStore sealed = new WriteBehindStore(RocksSealedStore.open(folder, snapshot));
-            LedgerState state =
-                    new LedgerState(settings, awaitsRestore, sealed, problem -> LOG.error("The ledger {}", problem));
-            state.limitMemory(MEMORY_LIMIT_BYTES);
+            LedgerState state = new LedgerState(
+                    settings,
+                    group,
+                    node.charter.awaitsRestore(),
+                    sealed,
+                    problem -> LOG.error("The ledger {}", problem));
+            state.limitMemory(node.memoryLimitBytes.getAsLong());
             if (snapshot != null) {
                 LedgerSnapshot.read(snapshot, state);
             }
@@ -132,12 +149,29 @@ final class LedgerMachine implements ReplicatedMachine {
         loop.execute(() -> {
             resign();
             if (leading && open != null) {
-                leader = state().lead(
+                LedgerLeader started = state().lead(
                                 new ReplicaLog(replica, loop, () -> {}),
                                 ThreadLocalRandom.current().nextLong());
+                leader = started;
+                reporter = group.isLedgerShard() ? new ShardReporter(state(), started, this::report) : null;
                 poll();
             }
         });
+    }
+
+    private void report(ShardReport report, Consumer<Standing> answered, Runnable failed) {
+        node.root
+                .report(report)
+                .whenCompleteAsync(
+                        (standing, failure) -> {
+                            if (failure == null) {
+                                answered.accept(standing);
+                                poll();
+                            } else {
+                                failed.run();
+                            }
+                        },
+                        loop);
     }
 
     void wake() {
@@ -182,12 +216,8 @@ final class LedgerMachine implements ReplicatedMachine {
                 reply.completeExceptionally(notLeader());
             }
         };
-        if (question.slice() != null) {
-            current.restore(question.slice(), nowMs, outcome);
-        } else {
-            current.commit(question.commits(), nowMs, outcome);
-        }
-        current.poll(link.timeline(), nowMs);
+        current.offer(question.offer(), nowMs, outcome);
+        current.poll(node.link.timeline(), nowMs);
     }
 
     private boolean answer(Parked waiting, LedgerReads reads) {
@@ -201,7 +231,7 @@ final class LedgerMachine implements ReplicatedMachine {
     private void finish(Question question, LedgerReads reads, CompletableFuture<Bytes> reply) {
         Supplier<Bytes> rest = question.answer().apply(reads);
         if (question.slow()) {
-            reply.completeAsync(() -> finishOffThread(rest), readers);
+            reply.completeAsync(() -> finishOffThread(rest), node.readers);
         } else {
             reply.complete(rest.get());
         }
@@ -221,16 +251,20 @@ final class LedgerMachine implements ReplicatedMachine {
     private void poll() {
         LedgerLeader current = leader;
         if (current != null) {
-            current.poll(link.timeline(), Loop.nowMs());
+            current.poll(node.link.timeline(), Loop.nowMs());
             LedgerReads reads = state().reads();
             parked.removeIf(waiting -> answer(waiting, reads));
         }
+        if (reporter != null) {
+            reporter.poll(Loop.nowMs());
+        }
     }
 
-    private void expire() {
+    private void review() {
         LedgerLeader current = leader;
         if (current != null) {
-            current.expire(state().reads().expiring(link.retention()));
+            state().limitMemory(node.memoryLimitBytes.getAsLong());
+            current.retain(node.link.retention());
         }
     }
 
@@ -241,6 +275,7 @@ final class LedgerMachine implements ReplicatedMachine {
     private void resign() {
         if (leader != null) {
             leader = null;
+            reporter = null;
             state().follow();
             parked.forEach(waiting -> waiting.reply.completeExceptionally(notLeader()));
             parked.clear();
@@ -264,5 +299,6 @@ final class LedgerMachine implements ReplicatedMachine {
             }
         });
         loop.close();
+        node.onClose.accept(this);
     }
 }

@@ -3,42 +3,55 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.ledger.LedgerReads;
+import dev.switchyard.core.ledger.Offer;
+import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.WindowRows;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ledger.LedgerWire.ChangesQuery;
+import dev.switchyard.server.ledger.LedgerWire.RowsQuery;
 import dev.switchyard.server.ledger.LedgerWire.WindowsQuery;
 import dev.switchyard.transport.RpcRegistry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
-/** Serves the ledger's methods from this node's replica, while that leads. */
+/** Serves the ledger's methods from this node's replicas of its groups, while they lead. */
 public final class LedgerService {
-    private final Path folder;
+    private static final long MEMORY_LIMIT_BYTES =
+            Long.getLong("switchyard.ledgerMemoryBytes", Runtime.getRuntime().maxMemory() * 2 / 5);
+
+    private final Path data;
     private final Charter charter;
     private final Executor readers;
-    private volatile @Nullable LedgerMachine machine;
+    private final RemoteLedger root;
+    private final Map<GroupId, LedgerMachine> machines = new ConcurrentHashMap<>();
 
-    /** The readers finish the answers that would hold up the ledger's thread. */
-    public LedgerService(Path folder, Charter charter, Executor readers, RpcRegistry peerPort) {
-        this.folder = folder;
+    /** The readers finish the answers that would hold up a group's thread. */
+    public LedgerService(Path data, Charter charter, Executor readers, RemoteLedger root, RpcRegistry peerPort) {
+        this.data = data;
         this.charter = charter;
         this.readers = readers;
+        this.root = root;
         serve(peerPort, LedgerWire.COMMIT, LedgerService::commit);
+        serve(peerPort, LedgerWire.REPORT, in -> report(in.getJson(ShardReport.class)));
         serve(peerPort, LedgerWire.WINDOWS, in -> windows(in.getJson(WindowsQuery.class)));
+        serve(peerPort, LedgerWire.SHARD_ROWS, in -> shardRows(in.getJson(RowsQuery.class)));
         serve(peerPort, LedgerWire.CHANGES, in -> changes(in.getJson(ChangesQuery.class)));
         serve(peerPort, LedgerWire.OWNERS, in -> owners(in.getJson(Window.class)));
         serve(peerPort, LedgerWire.TRAFFIC, in -> json(LedgerReads::traffic));
@@ -51,30 +64,58 @@ public final class LedgerService {
         serve(
                 peerPort,
                 LedgerWire.RESTORE,
-                in -> json(LedgerReads::restoreProgress).after(RestoreSlice.read(in)));
+                in -> json(LedgerReads::restoreProgress).after(Offer.of(RestoreSlice.read(in))));
     }
 
-    public ReplicatedMachine machine(Replica replica, ClusterLink link) {
-        LedgerMachine created = new LedgerMachine(folder, charter, readers, replica, link);
-        machine = created;
+    public ReplicatedMachine machine(GroupId group, Replica replica, ClusterLink link) {
+        Path folder = data.resolve(group.isLedgerShard() ? "sealed-" + group.shard() : "sealed");
+        LedgerMachine.Shared node = new LedgerMachine.Shared(
+                charter, link, readers, root, this::memoryShareBytes, closed -> machines.remove(group, closed));
+        LedgerMachine created = new LedgerMachine(group, folder, replica, node);
+        machines.put(group, created);
         return created;
     }
 
+    private long memoryShareBytes() {
+        return MEMORY_LIMIT_BYTES
+                / Math.max(
+                        1,
+                        machines.keySet().stream()
+                                .filter(GroupId::isLedgerShard)
+                                .count());
+    }
+
     public void timelineChanged() {
-        LedgerMachine current = machine;
-        if (current != null) {
-            current.wake();
-        }
+        machines.values().forEach(LedgerMachine::wake);
     }
 
     private void serve(RpcRegistry port, int method, Function<Decoder, Question> parse) {
         port.register(method, body -> {
-            LedgerMachine current = machine;
-            if (current == null) {
+            Decoder in = new Decoder(body);
+            LedgerMachine machine = machines.get(LedgerWire.addressee(in));
+            if (machine == null) {
                 throw LedgerMachine.notLeader();
             }
-            return current.ask(parse.apply(LedgerWire.open(body)));
+            return machine.ask(parse.apply(in));
         });
+    }
+
+    private static Question report(ShardReport report) {
+        return Question.of(reads -> Json.encode(reads.standing(report.shard()))).after(Offer.of(report));
+    }
+
+    private static Question shardRows(RowsQuery query) {
+        return Question.inTwoParts(
+                        reads -> {
+                            List<Supplier<WindowRows>> rows = reads.shardRowsLater(query.windows(), query.rows());
+                            return () -> {
+                                Encoder out = new Encoder();
+                                return out.putList(rows, window -> window.get().write(out))
+                                        .bytes();
+                            };
+                        },
+                        true)
+                .settledIf(reads -> true);
     }
 
     private static Question commit(Decoder in) {
@@ -86,7 +127,7 @@ public final class LedgerService {
                                     partition -> reads.cursors(partition).write(out))
                             .bytes();
                 })
-                .after(in.getList(Commit::read));
+                .after(Offer.of(in.getList(Commit::read)));
     }
 
     private static Question windows(WindowsQuery query) {
@@ -100,7 +141,8 @@ public final class LedgerService {
                             List<Optional<Epoch>> owners =
                                     windows.stream().map(reads::owners).toList();
                             List<Supplier<WindowRows>> rows = windows.stream()
-                                    .map(window -> reads.windowLater(window, query.tenant(), query.count() == 1))
+                                    .map(window -> reads.windowLater(
+                                            window, new Selection(query.tenant(), query.buckets()), query.count() == 1))
                                     .toList();
                             return () -> LedgerWire.writeWindows(owners, rows);
                         },

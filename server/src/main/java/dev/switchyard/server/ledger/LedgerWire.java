@@ -1,23 +1,28 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.ledger.AsOf;
+import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowRows;
-import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The ledger's methods between nodes. Every request starts with the format. */
 final class LedgerWire {
-    static final int FORMAT = 1;
+    private static final int FORMAT = 1;
+
+    /** For a shard, whose number follows. */
+    private static final int SHARD_FORMAT = 2;
 
     /** Commits and partitions, answered by those partitions' cursors. */
     static final int COMMIT = 40;
@@ -31,18 +36,37 @@ final class LedgerWire {
     static final int BACKUP_FRAMES = 47;
     static final int RESTORE = 48;
 
-    record WindowsQuery(Window first, int count, @Nullable String tenant, long waitMs) {}
+    static final int REPORT = 49;
+
+    /** Answered by a list of rows, which is empty if the shard is out of step with what was asked. */
+    static final int SHARD_ROWS = 51;
+
+    record WindowsQuery(
+            Window first,
+            int count,
+            @Nullable String tenant,
+            @Nullable BucketSet buckets,
+            long waitMs) {}
+
+    record RowsQuery(List<AsOf> windows, Selection rows) {}
 
     record ChangesQuery(long afterPosition, int limit, long waitMs) {}
 
     private LedgerWire() {}
 
-    static Encoder request() {
-        return new Encoder().putByte(FORMAT);
+    static Encoder request(GroupId group) {
+        return group.isLedgerShard()
+                ? new Encoder().putByte(SHARD_FORMAT).putVarint(group.shard())
+                : new Encoder().putByte(FORMAT);
     }
 
-    static Decoder open(Bytes request) {
-        return new Decoder(request).expectFormat(FORMAT, "a ledger request");
+    /** Reads the start of a request. */
+    static GroupId addressee(Decoder in) {
+        int format = in.getByte();
+        if (format != FORMAT && format != SHARD_FORMAT) {
+            throw new MalformedException("a ledger request has format " + format + ", which this release cannot read");
+        }
+        return format == FORMAT ? GroupId.LEDGER : GroupId.ledgerShard(in.getInt());
     }
 
     /** Each run of windows with one epoch spells it once. Its number is not enough: a restored window has another cluster's. */
@@ -60,16 +84,13 @@ final class LedgerWire {
         return out.bytes();
     }
 
-    static List<WindowView> readWindows(Bytes reply) {
-        List<WindowView> views = new ArrayList<>();
-        Map<Long, Epoch> epochs = new HashMap<>();
+    static List<WindowRead> readWindows(Bytes reply) {
+        List<WindowRead> reads = new ArrayList<>();
+        Epoch owners = null;
         for (Decoder in = new Decoder(reply); in.hasMore(); ) {
-            if (in.getBoolean()) {
-                Epoch epoch = in.getJson(Epoch.class);
-                epochs.put(epoch.number(), epoch);
-            }
-            views.add(WindowRows.read(in).view(epochs));
+            owners = in.getBoolean() ? in.getJson(Epoch.class) : owners;
+            reads.add(new WindowRead(WindowRows.read(in), owners));
         }
-        return views;
+        return reads;
     }
 }

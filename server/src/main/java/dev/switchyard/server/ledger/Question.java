@@ -1,29 +1,24 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.ledger.LedgerReads;
-import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.protocol.Bytes;
-import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A request to the ledger's leader.
  *
  * @param answer runs on the ledger's thread, and leaves what takes time to its result, which runs on another
- * @param commits to offer before answering
- * @param slice to offer before answering
+ * @param offer what must be in the log before the answer
  * @param settled whether the answer can never change again, so that it needs no barrier
  * @param ready whether the answer is the one that the caller would wait for
  * @param slow whether the answer's second part reads the disk or many rows
  */
 record Question(
         Function<LedgerReads, Supplier<Bytes>> answer,
-        List<Commit> commits,
-        @Nullable RestoreSlice slice,
+        Offer offer,
         Predicate<LedgerReads> settled,
         Predicate<LedgerReads> ready,
         long waitMs,
@@ -39,22 +34,18 @@ record Question(
     }
 
     static Question inTwoParts(Function<LedgerReads, Supplier<Bytes>> answer, boolean slow) {
-        return new Question(answer, List.of(), null, reads -> false, reads -> true, 0, slow);
+        return new Question(answer, Offer.NOTHING, reads -> false, reads -> true, 0, slow);
     }
 
-    Question after(List<Commit> offered) {
-        return new Question(answer, offered, slice, settled, ready, waitMs, slow);
-    }
-
-    Question after(RestoreSlice offered) {
-        return new Question(answer, commits, offered, settled, ready, waitMs, slow);
+    Question after(Offer offered) {
+        return new Question(answer, offered, settled, ready, waitMs, slow);
     }
 
     Question settledIf(Predicate<LedgerReads> test) {
-        return new Question(answer, commits, slice, test, ready, waitMs, slow);
+        return new Question(answer, offer, test, ready, waitMs, slow);
     }
 
     Question waitingFor(Predicate<LedgerReads> test, long upToMs) {
-        return new Question(answer, commits, slice, settled, test, upToMs, slow);
+        return new Question(answer, offer, settled, test, upToMs, slow);
     }
 }

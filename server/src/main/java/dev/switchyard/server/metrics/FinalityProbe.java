@@ -1,5 +1,6 @@
 package dev.switchyard.server.metrics;
 
+import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.LedgerClient;
@@ -12,8 +13,6 @@ import java.util.concurrent.TimeUnit;
 public final class FinalityProbe implements AutoCloseable {
     private static final Duration WAIT = Duration.ofSeconds(30);
     private static final long RETRY_MS = 250;
-    /** No tenant has this name, so a read of it costs no rows. */
-    public static final String NO_TENANT = "";
 
     private final LedgerClient ledger;
     private final Settings settings;
@@ -49,7 +48,7 @@ public final class FinalityProbe implements AutoCloseable {
         if (closed) {
             return;
         }
-        ledger.window(window, NO_TENANT, WAIT).whenComplete((view, failure) -> {
+        ledger.window(window, Selection.NONE, WAIT).whenComplete((view, failure) -> {
             if (failure != null || (view.header() == null && !view.expired())) {
                 later(RETRY_MS, window);
                 return;

@@ -2,7 +2,11 @@ package dev.switchyard.server.http;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.ledger.Totals;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.server.control.ClusterLink;
@@ -12,12 +16,14 @@ import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.transport.Network;
 import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The HTTP API on a real socket, in front of services whose answers a test sets by method name. */
 final class FakeNode implements AutoCloseable {
@@ -51,6 +57,15 @@ final class FakeNode implements AutoCloseable {
     void judgeAs(boolean overloaded, Verdict... verdicts) {
         answers.put(
                 "submit", call -> CompletableFuture.completedFuture(new Judged((int) call[1], overloaded, verdicts)));
+    }
+
+    /** A row of meter "m" and count 2 for each tenant, all owned by v1. */
+    static Totals totals(Stream<String> tenants, BigDecimal sum) {
+        Encoder rows = new Encoder();
+        tenants.forEach(tenant -> new Amount()
+                .set(sum)
+                .write(rows.putString(tenant).putString("m").putVarint(2)));
+        return new Totals(List.of(rows.bytes()), Epoch.first("v1"));
     }
 
     void answer(String method, Object value) {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.ledger.Total;
+import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.protocol.Verdict;
@@ -180,9 +180,8 @@ class HttpPortTest {
     @Test
     void aLargeReplyThatIsNotReadHoldsUpOnlyOtherLargeReplies() throws IOException {
         Window window = new Window(60, 0);
-        List<Total> rows = IntStream.range(0, 200_000)
-                .mapToObj(i -> new Total("tenant-" + i, "egress_bytes", i % 4096, "v1", i, BigDecimal.valueOf(i)))
-                .toList();
+        Totals rows = FakeNode.totals(
+                IntStream.range(0, 200_000).mapToObj(i -> "tenant-with-a-long-name-" + i), BigDecimal.TEN);
         node.answer(
                 "window",
                 new WindowView(window, new WindowHeader(window, 1, true, 960, 1, 1, List.of(), Map.of()), false, rows));

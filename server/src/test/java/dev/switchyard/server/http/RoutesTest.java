@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.control.Status;
-import dev.switchyard.core.ledger.Total;
+import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.core.timeline.Timeline;
@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,7 +84,7 @@ class RoutesTest {
 
     @Test
     void anExpiredWindowIsNeitherPendingNorEmpty() throws IOException {
-        WindowView expired = new WindowView(HOUR, null, true, List.of());
+        WindowView expired = new WindowView(HOUR, null, true, Totals.NONE);
         node.answer("window", expired);
         node.answer("usage", List.of(expired));
 
@@ -94,14 +95,13 @@ class RoutesTest {
     @Test
     void usageHasNoOverallTotalsWhileAWindowIsPending() throws IOException {
         WindowHeader header = new WindowHeader(HOUR, 1, true, HOUR.endS(), 1, 1, List.of(), Map.of());
-        WindowView done =
-                new WindowView(HOUR, header, false, List.of(new Total("t", "m", 1, "v1", 2, new BigDecimal("1E+3"))));
+        WindowView done = new WindowView(HOUR, header, false, FakeNode.totals(Stream.of("t"), new BigDecimal("1E+3")));
 
         node.answer("usage", List.of(done, done));
         assertThat(client.get(USAGE).json().get("totals"))
                 .hasToString("[{\"meter\":\"m\",\"count\":4,\"sum\":\"2000\"}]");
 
-        node.answer("usage", List.of(done, new WindowView(HOUR, null, false, List.of())));
+        node.answer("usage", List.of(done, new WindowView(HOUR, null, false, Totals.NONE)));
         assertThat(client.get(USAGE).json().has("totals")).isFalse();
     }
 

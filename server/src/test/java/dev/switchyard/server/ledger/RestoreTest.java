@@ -23,6 +23,7 @@ import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.storage.RocksSealedStore;
@@ -168,7 +169,7 @@ class RestoreTest {
         }
 
         private LedgerState newState() {
-            return new LedgerState(settings, awaitsRestore, store, alarm -> {
+            return new LedgerState(settings, GroupId.LEDGER, awaitsRestore, store, alarm -> {
                 throw new AssertionError(alarm);
             });
         }
@@ -193,7 +194,9 @@ class RestoreTest {
             long fromS = state.timeS();
             timeline = timeline.withTick(toS);
             Commit commit = new Commit(lane, 0, fromS, toS, "build", 0, 0, true, blocks);
-            state.apply(new LedgerEntry(0, timeline.after(fromS, 0), List.of(commit), List.of(), null).encode());
+            state.apply(
+                    new LedgerEntry(0, timeline.after(fromS, 0), List.of(commit), List.of(), List.of(), List.of(), null)
+                            .encode());
         }
 
         void restart() {
@@ -205,9 +208,7 @@ class RestoreTest {
 
         WindowView read(Window window) {
             LedgerReads reads = state.reads();
-            return LedgerWire.readWindows(LedgerWire.writeWindows(
-                            List.of(reads.owners(window)), List.of(reads.windowLater(window, null, true))))
-                    .get(0);
+            return reads.window(window, null).view(reads.owners(window).orElse(null));
         }
 
         byte[] backup() {
@@ -225,7 +226,7 @@ class RestoreTest {
 
         RestoreProgress offer(String name, byte[] backup, int from, int to, boolean nothingLost) {
             RestoreSlice slice = new RestoreSlice(name, from, nothingLost, new Bytes(backup, from, to - from));
-            state.apply(new LedgerEntry(0, null, List.of(), List.of(), slice).encode());
+            state.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), slice).encode());
             return state.reads().restoreProgress();
         }
     }

@@ -5,9 +5,12 @@ import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.ledger.AsOf;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.WindowRows;
 import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
@@ -22,7 +25,10 @@ import dev.switchyard.simulator.world.World;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +40,8 @@ public final class Referee {
     public final Decisions decisions;
 
     private final World world;
+    private final Settings settings;
+    private final Map<GroupId, LedgerState> ledgers = new TreeMap<>();
     private final LedgerState ledger;
     private final EventsCountOnce countOnce;
     private final FinalIsExact exact;
@@ -46,10 +54,10 @@ public final class Referee {
 
     public Referee(World world, Charter charter) {
         this.world = world;
-        Settings settings = charter.settings();
+        settings = charter.settings();
         events = new AcceptedEvents(settings);
         decisions = new Decisions(charter);
-        ledger = LedgerReplica.emptyState(settings, new MemorySealedStore());
+        ledger = ledger(GroupId.LEDGER);
         Expected expected = new Expected(events, decisions);
         countOnce = new EventsCountOnce(settings, events);
         exact = new FinalIsExact(settings, events, decisions);
@@ -64,6 +72,11 @@ public final class Referee {
         return ledger;
     }
 
+    public LedgerState ledger(GroupId group) {
+        return ledgers.computeIfAbsent(
+                group, first -> LedgerReplica.emptyState(settings, group, new MemorySealedStore()));
+    }
+
     /** A hash of everything committed so far, in order. */
     public long digest() {
         return digest;
@@ -76,7 +89,7 @@ public final class Referee {
         } else if (group.equals(GroupId.CONTROL)) {
             decided(Change.read(new Decoder(entry)));
         } else {
-            ledger.apply(entry);
+            ledger(group).apply(entry);
             followChanges();
         }
     }
@@ -96,16 +109,27 @@ public final class Referee {
         LedgerReads reads = ledger.reads();
         if (reads.position() > position) {
             for (WindowHeader change : reads.changes(position, Integer.MAX_VALUE)) {
-                check(change, view(reads, change.window(), null), null);
+                check(change, view(change.window(), group -> ledger(group).reads()), null);
             }
             position = reads.position();
         }
     }
 
-    public static WindowView view(LedgerReads reads, Window window, @Nullable String tenant) {
-        Map<Long, Epoch> epochs =
-                reads.owners(window).map(epoch -> Map.of(epoch.number(), epoch)).orElse(Map.of());
-        return reads.window(window, tenant).view(epochs);
+    /** From groups that are all at their commit points, where shards must be able to answer for what the root shows. */
+    public WindowView view(Window window, Function<GroupId, LedgerReads> groups) {
+        LedgerReads root = groups.apply(GroupId.LEDGER);
+        WindowRows rows = root.window(window, null);
+        WindowHeader header = rows.header();
+        if (header != null && rows.hasRows() && settings.ledgerShards() > 1) {
+            List<WindowRows> parts = settings.shardGroups().stream()
+                    .flatMap(shard ->
+                            groups.apply(shard).shardRowsLater(List.of(AsOf.of(header)), Selection.ALL).stream())
+                    .map(Supplier::get)
+                    .toList();
+            Violation.unless(parts.size() == settings.ledgerShards(), "a shard cannot answer for %s", header);
+            rows = rows.withParts(parts);
+        }
+        return rows.view(root.owners(window).orElse(null));
     }
 
     public void judged(List<Usage> run, Verdicts verdicts) {
@@ -143,9 +167,11 @@ public final class Referee {
         versions.read(before, header);
     }
 
-    /** Checks every window that has an event, and every comparison. */
-    public void checkEverything(LedgerReads reads) {
-        events.windows().forEach(window -> check(null, view(reads, window, null), null));
-        reads.summary().comparisons().forEach(shadows::compared);
+    /** Checks every window that has an event, and every comparison, with one replica standing for its group. */
+    public void checkEverything(GroupId group, LedgerReads replica) {
+        Function<GroupId, LedgerReads> groups =
+                each -> each.equals(group) ? replica : ledger(each).reads();
+        events.windows().forEach(window -> check(null, view(window, groups), null));
+        groups.apply(GroupId.LEDGER).summary().comparisons().forEach(shadows::compared);
     }
 }

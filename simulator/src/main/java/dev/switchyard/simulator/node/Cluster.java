@@ -10,11 +10,15 @@ import dev.switchyard.simulator.world.Replica;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The nodes of a simulated cluster, with their replicas where production would place them. */
 public final class Cluster {
@@ -24,7 +28,9 @@ public final class Cluster {
     public final Charter charter;
     public final List<Node> nodes;
     public final List<ControlReplica> control;
-    public final List<LedgerReplica> ledger;
+    /** The ledger's own group, and its shards. */
+    public final Map<GroupId, List<LedgerReplica>> ledgers = new TreeMap<>();
+
     public final List<List<PartitionReplica>> partitions;
     public final List<ModelLog<?>> logs = new ArrayList<>();
 
@@ -37,7 +43,8 @@ public final class Cluster {
                 .toList();
         Roster roster = Roster.founding(charter);
         control = found(GroupId.CONTROL, roster, observer, ControlReplica::new);
-        ledger = found(GroupId.LEDGER, roster, observer, LedgerReplica::new);
+        Stream.concat(Stream.of(GroupId.LEDGER), charter.settings().shardGroups().stream())
+                .forEach(group -> ledgers.put(group, found(group, roster, observer, LedgerReplica::new)));
         partitions = IntStream.range(0, charter.settings().partitions())
                 .mapToObj(partition -> found(GroupId.partition(partition), roster, observer, PartitionReplica::new))
                 .toList();
@@ -60,11 +67,24 @@ public final class Cluster {
         return replicas;
     }
 
-    /** Asks any replica that believes that it leads the ledger. */
-    public <T> void askLedger(Machine from, LedgerReplica.Question<T> question, Consumer<T> answered, Runnable failed) {
+    public ModelLog<?> ledgerLog(GroupId group) {
+        return replicasOf(group).get(0).log;
+    }
+
+    public List<LedgerReplica> ledgerReplicas() {
+        return ledgers.values().stream().flatMap(List::stream).toList();
+    }
+
+    private List<LedgerReplica> replicasOf(GroupId ledger) {
+        return Objects.requireNonNull(ledgers.get(ledger));
+    }
+
+    /** Asks any replica that believes that it leads that group of the ledger. */
+    public <T> void askLedger(
+            Machine from, GroupId group, LedgerReplica.Question<T> question, Consumer<T> answered, Runnable failed) {
         this.<LedgerReplica, Optional<T>>callLeader(
                 from,
-                ledger,
+                replicasOf(group),
                 (leader, reply) -> leader.ask(question, reply),
                 answer -> answer.ifPresentOrElse(answered, failed),
                 failed);

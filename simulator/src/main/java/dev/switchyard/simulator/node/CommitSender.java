@@ -1,7 +1,9 @@
 package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.ledger.Cursors;
+import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -9,19 +11,21 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Carries a node's commits to the ledger, one request at a time, and brings back cursors. */
+/** Carries a node's commits to one group of the ledger, one request at a time, and brings back cursors. */
 final class CommitSender {
     private static final long ASK_EVERY_MS = 1500;
     private static final long GATHER_MS = 50;
 
     private final Node node;
+    private final GroupId group;
     private final Map<Integer, PartitionReplica> subscribers = new TreeMap<>();
     private final ArrayDeque<Commit> queue = new ArrayDeque<>();
     private boolean sending;
     private long answeredMs;
 
-    CommitSender(Node node) {
+    CommitSender(Node node, GroupId group) {
         this.node = node;
+        this.group = group;
         node.machine.onStart(emptyDisk -> {
             subscribers.clear();
             queue.clear();
@@ -71,8 +75,9 @@ final class CommitSender {
                 .toList();
         node.cluster.askLedger(
                 node.machine,
+                group,
                 new LedgerReplica.Question<>(
-                        arriving,
+                        Offer.of(arriving),
                         reads -> false,
                         reads -> partitions.stream().map(reads::cursors).toList()),
                 answer -> answered(answer, commits),

@@ -12,6 +12,7 @@ import dev.switchyard.core.control.Request;
 import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
 import java.util.function.Consumer;
@@ -128,6 +129,7 @@ public final class ControlReplica extends Replica<Bytes> {
         record Seen(LedgerSummary summary, long[] traffic) {}
         cluster.askLedger(
                 machine,
+                GroupId.LEDGER,
                 LedgerReplica.Question.of(reads -> new Seen(reads.summary(), reads.traffic())),
                 seen -> {
                     term.observe(seen.summary, world.nowMs());

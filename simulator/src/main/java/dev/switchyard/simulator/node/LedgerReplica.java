@@ -4,9 +4,13 @@ import dev.switchyard.core.Log;
 import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.ledger.SealedStore;
-import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.ledger.ShardReport;
+import dev.switchyard.core.ledger.ShardReporter;
+import dev.switchyard.core.ledger.Standing;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
@@ -25,9 +29,9 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     public record Snapshot(List<Bytes> frames, MemorySealedStore sealed) {}
 
     /** If {@code settled} holds, the answer can never change, and needs no barrier. */
-    public record Question<T>(List<Commit> commits, Predicate<LedgerReads> settled, Function<LedgerReads, T> answer) {
+    public record Question<T>(Offer offer, Predicate<LedgerReads> settled, Function<LedgerReads, T> answer) {
         public static <T> Question<T> of(Function<LedgerReads, T> answer) {
-            return new Question<>(List.of(), reads -> false, answer);
+            return new Question<>(Offer.NOTHING, reads -> false, answer);
         }
     }
 
@@ -35,17 +39,18 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     private MemorySealedStore sealed = new MemorySealedStore();
     private LedgerState state;
     private @Nullable LedgerLeader leader;
+    private @Nullable ShardReporter reporter;
 
     LedgerReplica(Node node, ModelLog<Snapshot> log) {
         super(node.machine, log);
         this.node = node;
-        state = emptyState(node.cluster.charter.settings(), sealed);
+        state = emptyState(node.cluster.charter.settings(), log.group, sealed);
         node.onTimeline(this::poll);
     }
 
     /** A ledger that fails the run if it ever has to refuse a commit. */
-    public static LedgerState emptyState(Settings settings, SealedStore sealed) {
-        return new LedgerState(settings, sealed, alarm -> {
+    public static LedgerState emptyState(Settings settings, GroupId group, SealedStore sealed) {
+        return new LedgerState(settings, group, false, sealed, alarm -> {
             throw new IllegalStateException("the ledger " + alarm);
         });
     }
@@ -58,7 +63,7 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     protected void restore(@Nullable Snapshot snapshot, boolean ownDisk) {
         leader = null;
         sealed = snapshot == null ? new MemorySealedStore() : snapshot.sealed.copy();
-        state = emptyState(node.cluster.charter.settings(), sealed);
+        state = emptyState(node.cluster.charter.settings(), log.group, sealed);
         if (snapshot != null) {
             state.read(snapshot.frames.iterator()::next);
         }
@@ -79,9 +84,10 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     protected void lead(Log appender) {
         LedgerLeader term = state.lead(appender, world.random.nextLong());
         leader = term;
+        reporter = log.group.isLedgerShard() ? new ShardReporter(state, term, this::report) : null;
         poll();
         machine.every(POLL_MS, () -> term.equals(leader), () -> {
-            term.expire(state.reads().expiring(node.retention()));
+            term.retain(node.retention());
             poll();
         });
     }
@@ -96,6 +102,18 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
         if (leader != null) {
             leader.poll(node.timeline(), world.nowMs());
         }
+        if (leader != null && reporter != null) {
+            reporter.poll(world.nowMs());
+        }
+    }
+
+    private void report(ShardReport report, Consumer<Standing> answered, Runnable failed) {
+        node.cluster.askLedger(
+                machine,
+                GroupId.LEDGER,
+                new Question<>(Offer.of(report), reads -> false, reads -> reads.standing(report.shard())),
+                answered.andThen(standing -> poll()),
+                failed);
     }
 
     /** The reply is empty if this replica cannot be sure. */
@@ -105,7 +123,7 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
         } else if (question.settled.test(state.reads())) {
             reply.accept(Optional.of(question.answer.apply(state.reads())));
         } else {
-            leader.commit(question.commits, world.nowMs(), new LedgerLeader.Reply() {
+            leader.offer(question.offer, world.nowMs(), new LedgerLeader.Reply() {
                 @Override
                 public void confirmed(LedgerReads reads) {
                     reply.accept(Optional.of(question.answer.apply(reads)));

@@ -10,6 +10,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.simulator.world.Machine;
 import dev.switchyard.simulator.world.Replica;
@@ -34,11 +35,12 @@ public final class Node {
     public long feedDelayMs;
 
     final Cluster cluster;
-    final CommitSender sender;
+
     final List<Replica<?>> replicas = new ArrayList<>();
     final Map<Lane, WorkerReport.Stuck> stuck = new TreeMap<>();
 
     private final Member member;
+    private final Map<GroupId, CommitSender> senders = new TreeMap<>();
     private final List<Runnable> timelineReaders = new ArrayList<>();
     private Timeline timeline = Timeline.EMPTY;
     private Config config;
@@ -48,7 +50,7 @@ public final class Node {
         this.cluster = cluster;
         this.member = member;
         machine = new Machine(member.name(), cluster.world);
-        sender = new CommitSender(this);
+
         config = Config.founding(cluster.charter);
         machine.onStart(emptyDisk -> start());
     }
@@ -59,6 +61,11 @@ public final class Node {
         builds = Map.of();
         stuck.clear();
         machine.after(cluster.world.between(0, 500), () -> machine.every(HEARTBEAT_MS, () -> true, this::beat));
+    }
+
+    CommitSender senderFor(int partition) {
+        return senders.computeIfAbsent(
+                cluster.charter.settings().ledgerOf(partition), group -> new CommitSender(this, group));
     }
 
     Timeline timeline() {

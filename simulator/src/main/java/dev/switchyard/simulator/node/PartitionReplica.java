@@ -28,6 +28,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
 
     public record Snapshot(Bytes checkpoint, MemoryIdentities identities) {}
 
+    final CommitSender sender;
     private final Node node;
     private final int partition;
     private final Settings settings;
@@ -44,6 +45,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         this.node = node;
         Charter charter = node.cluster.charter;
         partition = log.group.value();
+        sender = node.senderFor(partition);
         settings = charter.settings();
         key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
         state = new PartitionState(settings, key, identities, Checkpoint.START);
@@ -81,14 +83,14 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
                     poll();
                 }),
                 world.random.nextLong());
-        node.sender.subscribe(partition, this);
+        sender.subscribe(partition, this);
         poll();
     }
 
     @Override
     protected void follow() {
         leader = null;
-        node.sender.unsubscribe(partition);
+        sender.unsubscribe(partition);
         runs.values().forEach(WorkerRun::close);
         runs.clear();
         state.follow();

@@ -36,7 +36,7 @@ final class WorkerRun {
         job.configure(build.settings());
         int chunkBytes = node.machine.world.oneOf(List.of(1, 40, Computation.CHUNK_BYTES));
         Settings settings = node.cluster.charter.settings();
-        computation = new Computation(settings, task, from, job, build.id(), chunkBytes, node.sender::offer);
+        computation = new Computation(settings, task, from, job, build.id(), chunkBytes, source.sender::offer);
         fedIndex = from.index();
         wake();
     }

@@ -1,0 +1,61 @@
+package dev.switchyard.core.ledger;
+
+import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.protocol.Json;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** What a request adds to the ledger's log before it is answered. */
+public record Offer(
+        List<Commit> commits,
+        List<ShardReport> reports,
+        @Nullable RestoreSlice slice) {
+    /** For a read. */
+    public static final Offer NOTHING = of(List.of());
+
+    public static Offer of(List<Commit> commits) {
+        return new Offer(commits, List.of(), null);
+    }
+
+    public static Offer of(ShardReport report) {
+        return new Offer(List.of(), List.of(report), null);
+    }
+
+    public static Offer of(RestoreSlice slice) {
+        return new Offer(List.of(), List.of(), slice);
+    }
+
+    /** At most one of them may have a slice. */
+    static Offer join(List<Offer> offers) {
+        return new Offer(
+                offers.stream().flatMap(offer -> offer.commits.stream()).toList(),
+                offers.stream().flatMap(offer -> offer.reports.stream()).toList(),
+                offers.stream()
+                        .map(Offer::slice)
+                        .filter(Objects::nonNull)
+                        .findAny()
+                        .orElse(null));
+    }
+
+    /** The tick that must be in the log before it. */
+    long neededS() {
+        return LongStream.concat(
+                        commits.stream().mapToLong(Commit::toS),
+                        reports.stream().mapToLong(ShardReport::timeS))
+                .max()
+                .orElse(slice == null ? 0 : 1);
+    }
+
+    /** Roughly. A slice counts as a full entry, since an entry holds only one. */
+    int bytes() {
+        return slice != null
+                ? LedgerLeader.MAX_COMMIT_BYTES
+                : commits.stream().mapToInt(Commit::bytes).sum()
+                        + reports.stream()
+                                .mapToInt(report -> Json.encode(report).length())
+                                .sum();
+    }
+}

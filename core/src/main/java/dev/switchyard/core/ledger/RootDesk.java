@@ -1,0 +1,60 @@
+package dev.switchyard.core.ledger;
+
+import dev.switchyard.core.ledger.ShardReport.LaneReport;
+import dev.switchyard.core.ledger.Standing.LaneStanding;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The root's side of its exchange with the shards. From their reports it builds every window but for its rows. */
+final class RootDesk {
+    private final Progress progress;
+    private final WindowBook book;
+    private final Shadows shadows;
+    private final Archive archive;
+    /** By shard. It is in no snapshot, since each report renews it. */
+    private final Map<Integer, LedgerVitals> vitals = new TreeMap<>();
+
+    RootDesk(Progress progress, WindowBook book, Shadows shadows, Archive archive) {
+        this.progress = progress;
+        this.book = book;
+        this.shadows = shadows;
+        this.archive = archive;
+    }
+
+    void take(ShardReport report) {
+        // Before its tick, the epochs that decide its windows may be missing.
+        if (report.timeS() <= progress.timeS()) {
+            report.lanes().forEach(lane -> take(report.shard(), lane));
+            report.comparisons().forEach(part -> shadows.addPart(report.shard(), part));
+            vitals.put(report.shard(), report.vitals());
+        }
+    }
+
+    private void take(int shard, LaneReport report) {
+        LaneCursors cursors = progress.cursors(report.lane());
+        long knownS = cursors.lowestS(shard);
+        report.marks().stream()
+                .filter(mark -> mark.tickS() > knownS)
+                .forEach(mark -> book.mark(report.lane().version(), mark));
+        cursors.moveShard(shard, report.cursorsS());
+    }
+
+    Standing standing(int shard) {
+        List<LaneStanding> lanes = progress.lanes().entrySet().stream()
+                .map(lane -> new LaneStanding(
+                        lane.getKey(),
+                        lane.getValue().lowestS(shard),
+                        lane.getValue().lowestS()))
+                .toList();
+        List<Window> firstKept = archive.keptFromS().entrySet().stream()
+                .map(kept -> new Window(kept.getKey(), kept.getValue()))
+                .toList();
+        return new Standing(lanes, shadows.awaitedFrom(shard), firstKept);
+    }
+
+    LedgerVitals withShards(LedgerVitals own) {
+        return vitals.values().stream().reduce(own, LedgerVitals::plus);
+    }
+}

@@ -1,0 +1,30 @@
+package dev.switchyard.core.ledger;
+
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+
+/**
+ * What a shard tells the root of the commits that it has applied: all but their rows. It states facts and not steps, so
+ * the root may get it late, twice or never.
+ *
+ * @param timeS the shard's log time
+ * @param comparisons over the shard's buckets alone
+ */
+public record ShardReport(
+        int shard, long timeS, List<LaneReport> lanes, List<Comparison> comparisons, LedgerVitals vitals) {
+    /**
+     * One lane's progress.
+     *
+     * @param cursorsS for each of the shard's partitions, in order
+     * @param marks every one that the root lacks, up to the lowest cursor
+     */
+    public record LaneReport(Lane lane, long[] cursorsS, List<Mark> marks) {}
+
+    /**
+     * Says that a build added rows to a window.
+     *
+     * @param tickS the amendment's tick; for rows from before the close, the time of the close
+     */
+    public record Mark(Window window, long tickS, String build) {}
+}

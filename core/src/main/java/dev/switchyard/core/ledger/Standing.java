@@ -1,0 +1,25 @@
+package dev.switchyard.core.ledger;
+
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+
+/**
+ * The root's answer to a {@link ShardReport}.
+ *
+ * @param awaited the comparisons for which it lacks this shard's part
+ * @param firstKept for each size, the first window that retention has kept
+ */
+public record Standing(List<LaneStanding> lanes, List<Awaited> awaited, List<Window> firstKept) {
+    public static final Standing UNKNOWN = new Standing(List.of(), List.of(), List.of());
+
+    /**
+     * How far the root knows a lane to have committed.
+     *
+     * @param shardS in all of this shard's partitions
+     * @param everywhereS in all partitions
+     */
+    public record LaneStanding(Lane lane, long shardS, long everywhereS) {}
+
+    public record Awaited(Window window, String version) {}
+}
