@@ -91,6 +91,10 @@ MISTAKES = {
          " inFlight.values().iterator().next().requests.add(new Request(offer, 0, nowMs, reply));"
          " } else if (resigned || waiting.size() >= MAX_WAITING) {"),
     ],
+    "a read joins a check of leadership that began before it": [
+        ("ReadBarrier", "batch.forEach(reply -> reply.confirmed(reads.get()));",
+         "batch.addAll(waiting); waiting.clear(); batch.forEach(reply -> reply.confirmed(reads.get()));"),
+    ],
     # Which answers skip the barrier is the host's choice, so this one edits the simulator's copy of it.
     "`unopened` is answered without a barrier": [
         ("Client", "reads -> reads.owners(window).isPresent()", "reads -> true"),

@@ -42,13 +42,17 @@ class SortedRowsTest {
         List<Encoder> blocks = List.of(new Encoder(), new Encoder(), new Encoder());
         for (Total row : shuffled) {
             Encoder block = blocks.get(random.nextInt(blocks.size()));
-            new Amount().set(row.sum()).write(block.putString(row.tenant()).putString(row.meter()).putVarint(row.count()));
+            new Amount()
+                    .set(row.sum())
+                    .write(block.putString(row.tenant()).putString(row.meter()).putVarint(row.count()));
         }
         assertThat(new Totals(blocks.stream().map(Encoder::bytes).toList(), Epoch.first("v1")))
                 .containsExactlyElementsOf(expected);
     }
 
     private static String name(Random random) {
-        return random.ints(1 + random.nextInt(4), 0, PIECES.size()).mapToObj(PIECES::get).collect(Collectors.joining());
+        return random.ints(1 + random.nextInt(4), 0, PIECES.size())
+                .mapToObj(PIECES::get)
+                .collect(Collectors.joining());
     }
 }

@@ -93,6 +93,11 @@ public final class Load implements AutoCloseable {
             generators.add(thread("generator-" + stream, () -> traffic.run(plan, generator, stream)));
         }
         readers.add(thread("rows", () -> patrol.checkRows(plan.recheckEvery)));
+        int samplers = (plan.readsPerS + Patrol.READS_A_SAMPLER - 1) / Patrol.READS_A_SAMPLER;
+        for (int i = 0; i < samplers; i++) {
+            int seed = i;
+            readers.add(thread("reads-" + i, () -> patrol.sampleTenants(1000L * samplers / plan.readsPerS, seed)));
+        }
         LongConsumer delays = delayMs -> stopwatches.forEach(stopwatch -> stopwatch.turnedFinal(delayMs));
         for (long sizeS : settings.windowsS()) {
             readers.add(thread("finality-" + sizeS, () -> patrol.timeFinality(sizeS, delays)));

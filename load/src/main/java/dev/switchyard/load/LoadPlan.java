@@ -16,6 +16,7 @@ public final class LoadPlan {
     Via via = Via.CLIENT;
     double eventsPerS;
     double burst = 1;
+    int readsPerS;
     Duration recheckEvery = Duration.ofSeconds(1);
     private int threads = -1;
     private int connections = 256;
@@ -47,6 +48,13 @@ public final class LoadPlan {
     public LoadPlan burst(double factor) {
         Shape.require(factor >= 1, "a burst factor must be at least 1");
         burst = factor;
+        return this;
+    }
+
+    /** Reads of one tenant in an unsealed window, besides the few that checking needs. */
+    public LoadPlan reads(int perSecond) {
+        Shape.require(perSecond >= 0 && perSecond <= 1000, "reads must be 0 to 1,000 a second");
+        readsPerS = perSecond;
         return this;
     }
 

@@ -11,6 +11,9 @@ import java.util.function.LongConsumer;
 
 /** Decides which windows to read, and when. Its loops run until their thread is interrupted. */
 final class Patrol {
+    /** Few enough a second that a slow read seldom puts off the next. */
+    static final int READS_A_SAMPLER = 4;
+
     private static final long ROUND_MS = 250;
     private static final long HEAD_START_MS = 500;
     private static final Duration LONG_POLL = Duration.ofSeconds(1);
@@ -74,6 +77,19 @@ final class Patrol {
                 }
             }
             Thread.sleep(ROUND_MS);
+        }
+    }
+
+    /** Reads tenants at random moments, whatever else the verifier or the cluster is doing. */
+    void sampleTenants(long meanGapMs, int seed) throws InterruptedException {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (long dueMs = System.currentTimeMillis(); ; dueMs += random.nextLong(2 * meanGapMs + 1)) {
+            Thread.sleep(Math.max(0, dueMs - System.currentTimeMillis()));
+            List<WindowProgress> readable =
+                    closed().stream().filter(window -> !window.seen().sealed()).toList();
+            if (!readable.isEmpty()) {
+                reader.readTenant(readable.get(random.nextInt(readable.size())).window(), random, Duration.ZERO);
+            }
         }
     }
 

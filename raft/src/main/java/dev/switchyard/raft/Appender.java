@@ -87,6 +87,17 @@ final class Appender extends LogAppenderBase {
         return follower.getLastRpcResponseTime().elapsedTimeMs() < RatisSettings.QUORUM_SILENCE_MS;
     }
 
+    /** Sends a heartbeat now. Any answer but a higher term means that the follower has promised no later leader anything. */
+    synchronized CompletableFuture<Boolean> isFollowedIn(long leaderTerm) {
+        if (!isRunning() || term != leaderTerm) {
+            return CompletableFuture.completedFuture(false);
+        }
+        openHeartbeats++;
+        return send(follower.getNextIndex(), List.of())
+                .handle((reply, failure) -> reply instanceof AppendEntriesReplyProto answer
+                        && answer.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER);
+    }
+
     synchronized void tick() {
         if (!isRunning()) {
             return;

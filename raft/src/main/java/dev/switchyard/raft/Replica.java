@@ -46,6 +46,12 @@ public interface Replica {
      */
     CompletableFuture<Void> bookmark(long index, Bytes state, Set<Long> wanted);
 
+    /**
+     * Completes once a majority has shown that this replica still led after the call, and it has applied all that was
+     * committed before the call. Its state is then a linearizable answer.
+     */
+    CompletableFuture<Void> confirmLeading();
+
     /** On the leader: moves the group to these three nodes, one of which may be new. Safe to repeat. */
     CompletableFuture<Void> moveTo(List<String> nodes);
 

@@ -57,6 +57,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public CompletableFuture<Void> confirmLeading() {
+        return HostContext.attempt(() -> QuorumCheck.run(leader()));
+    }
+
+    @Override
     public CompletableFuture<Void> trim(long index, SnapshotWriter writer) {
         return HostContext.attempt(() -> replica.keeper().trim(index, writer));
     }

@@ -5,6 +5,7 @@ import static dev.switchyard.raft.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,6 +62,27 @@ class ReplicationTest {
             hosts.heal();
             hosts.assertAllHeldBy(ABC);
             assertThat(deposed.texts()).doesNotContain("lost");
+        }
+    }
+
+    @Test
+    void onlyALeaderThatAMajorityStillFollowsIsConfirmed() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(5, 100);
+            hosts.assertAllHeldBy(ABC);
+            String leader = hosts.leader();
+            List<String> followers = hosts.followers();
+            assertThatThrownBy(() -> hosts.machine(followers.get(0))
+                            .replica
+                            .confirmLeading()
+                            .join())
+                    .hasMessageContaining("does not lead");
+            hosts.stop(followers.get(0));
+            hosts.machine(leader).replica.confirmLeading().join();
+            hosts.isolate(leader);
+            assertThatThrownBy(
+                            () -> hosts.machine(leader).replica.confirmLeading().join())
+                    .hasRootCauseInstanceOf(RpcException.class);
         }
     }
 

@@ -130,7 +130,7 @@ final class Client {
                 machine,
                 GroupId.LEDGER,
                 new LedgerReplica.Question<>(
-                        Offer.NOTHING,
+                        null,
                         reads -> reads.isSealed(window),
                         reads -> new Read(
                                 reads.window(window, tenant),
@@ -149,7 +149,7 @@ final class Client {
         }
         List<WindowRows> parts = new ArrayList<>();
         var question = new LedgerReplica.Question<List<Supplier<WindowRows>>>(
-                Offer.NOTHING, reads -> true, reads -> reads.shardRowsLater(List.of(AsOf.of(header)), rows));
+                null, reads -> true, reads -> reads.shardRowsLater(List.of(AsOf.of(header)), rows));
         Consumer<List<Supplier<WindowRows>>> gather = part -> {
             part.forEach(later -> parts.add(later.get()));
             if (parts.size() == shards.size()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerReads;
+import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdict;
@@ -83,9 +84,9 @@ class ReplayAndZombiesTest {
         List<Commit> old = commitsWithRows();
         assertThat(old).isNotEmpty();
         long position = script.ledger().position();
-        var again = new LedgerReplica.Question<>(old, reads -> false, LedgerReads::position);
-        long after = script.answer(
-                reply -> script.cluster.askLedger(script.simulation.client.machine, again, reply, () -> {}));
+        var again = new LedgerReplica.Question<>(Offer.of(old), reads -> false, LedgerReads::position);
+        long after = script.answer(reply ->
+                script.cluster.askLedger(script.simulation.client.machine, GroupId.LEDGER, again, reply, () -> {}));
         assertThat(after).isEqualTo(position);
         script.until(123);
         assertThat(script.read(FIRST_MINUTE)).isEqualTo(SEVEN);

@@ -1,7 +1,5 @@
 package dev.switchyard.system;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,12 +15,13 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One history on real processes: it is backed up, expires in part, is lost with its cluster, and is restored. */
 class KeepingDataTest {
-    
+
     private static final int TENANTS = 50;
 
     @TempDir
@@ -38,18 +37,19 @@ class KeepingDataTest {
     private JsonNode feed;
 
     @ParameterizedTest
- @CsvSource({"1, 1", "2, 3"})
- void sealedHistoryOutlivesItsCluster(int shardsBefore, int shardsAfter) throws IOException {
+    @CsvSource({"1, 1", "2, 3"})
+    void sealedHistoryOutlivesItsCluster(int shardsBefore, int shardsAfter) throws IOException {
         file = folder.resolve("history.backup");
-        try (TestCluster old =
-                TestCluster.of(3, settings(shardsBefore), new Retention(0, Map.of()), false).start()) {
+        try (TestCluster old = TestCluster.of(3, settings(shardsBefore), new Retention(0, Map.of()), false)
+                .start()) {
             HttpUser user = new HttpUser(old.api());
             makeHistory(old, user);
             retentionDeletesOnlyWhatItIsToldTo(old, user);
             aSecondBackupFetchesOnlyWhatIsNew(old, user);
             assertThat(old.run("restore", file).exits(1).stderr()).contains("without --await-restore");
         }
-        try (TestCluster fresh = TestCluster.awaitingRestore(settings(shardsAfter)).start()) {
+        try (TestCluster fresh =
+                TestCluster.awaitingRestore(settings(shardsAfter)).start()) {
             HttpUser user = new HttpUser(fresh.api());
             aDamagedFileIsRefused(fresh);
             pastWindowsArePending(fresh, user);
@@ -106,6 +106,11 @@ class KeepingDataTest {
         user.awaitSealed(large);
         assertThat(user.get(small, "").findValuesAsText("owner")).contains("v1", "v2");
         assertThat(user.get(small, "").get("version").asInt()).isGreaterThan(1);
+        assertThat(user.get(small, "?buckets=1000-2999").findValuesAsText("bucket"))
+                .isNotEmpty()
+                .isEqualTo(user.get(small, "").findValuesAsText("bucket").stream()
+                        .filter(bucket -> bucket.matches("[12]\\d{3}"))
+                        .toList());
         feed = user.get("/v1/changes");
         lostS = user.sendNow("lost", TENANTS);
         JsonNode backup = old.done("backup", file);
@@ -114,7 +119,7 @@ class KeepingDataTest {
 
         Window empty = new Window(4, large.startS() - 3600);
         for (Window window : List.of(small, large, empty, Window.containing(4, firstS))) {
-            for (String suffix : List.of("", "?tenant=tenant-7", "/owners")) {
+            for (String suffix : List.of("", "?tenant=tenant-7", "?buckets=1000-2999", "/owners")) {
                 replies.put(ClusterApi.path(window) + suffix, user.get(window, suffix));
             }
         }

@@ -66,6 +66,12 @@ final class LoadOptions {
     private @Nullable Integer threads;
 
     @Option(
+            names = "--reads",
+            paramLabel = "PER_S",
+            description = "More reads of single tenants, to time them. Default: 0.")
+    private int reads;
+
+    @Option(
             names = "--recheck",
             paramLabel = "TIME",
             description = "How often all rows of an amended window are read again. Default: 10s.")
@@ -80,6 +86,7 @@ final class LoadOptions {
                     .via(via)
                     .rate((double) rate)
                     .burst(burst)
+                    .reads(reads)
                     .connections(connections)
                     .recheckEvery(recheck);
             if (threads != null) {
@@ -121,6 +128,7 @@ final class LoadOptions {
         all.put("meters", meters);
         all.put("percent", Map.of("resent", resent, "late", late, "early", early, "stray", stray, "huge", huge));
         all.put("burst", burst);
+        all.put("reads_per_s", reads);
         all.put("skew_ms", skew.toMillis());
         all.put("decimals", decimals);
         all.put("threads", plan.threads());

@@ -14,8 +14,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the ledger's log. Commits and reads gather into entries, and each is answered from the state just after its
- * own entry. That entry was proposed after the request arrived, which is what makes a read linearizable.
+ * Writes the ledger's log. Offers gather into entries, and each is answered from the state just after its
+ * own entry. That entry was proposed after the request arrived, which makes the answer linearizable.
  */
 public final class LedgerLeader {
     /** What a request's commits may add up to. */

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerState {
     private static final int FORMAT = 1;
 
+    /** The root of a sharded ledger also stores what its shards have reported. */
+    private static final int ROOT_FORMAT = 2;
+
     /** Rows for one window, checked but not yet added. */
     private record Checked(Window window, Share rows) {}
 
@@ -55,7 +58,7 @@ public final class LedgerState {
         archive = new Archive(sealed);
         restoration = new Restoration(settings, progress, awaitsRestore);
         book = new WindowBook(settings, progress, archive, restoration);
-        shadows = new Shadows(settings, settings.ledgerShards() > 1 && !group.isLedgerShard());
+        shadows = new Shadows(settings, progress.isRoot());
         rootDesk = new RootDesk(progress, book, shadows, archive);
     }
 
@@ -214,22 +217,32 @@ public final class LedgerState {
 
     /** Everything but the sealed store, which is snapshotted beside it. */
     public void write(Consumer<Bytes> frames) {
-        Encoder out = new Encoder().putByte(FORMAT).putVarint(ignoredCommits).putVarint(refusedCommits);
+        Encoder out = new Encoder().putByte(format()).putVarint(ignoredCommits).putVarint(refusedCommits);
         progress.write(out);
         shadows.write(out);
         restoration.write(out);
+        if (progress.isRoot()) {
+            rootDesk.write(out);
+        }
         frames.accept(out.bytes());
         book.write(frames);
     }
 
     /** Only on a new state. */
     public void read(Supplier<Bytes> frames) {
-        Decoder in = new Decoder(frames.get()).expectFormat(FORMAT, "a ledger snapshot");
+        Decoder in = new Decoder(frames.get()).expectFormat(format(), "a ledger snapshot");
         ignoredCommits = in.getVarint();
         refusedCommits = in.getVarint();
         progress.read(in);
         shadows.read(in);
         restoration.read(in);
+        if (progress.isRoot()) {
+            rootDesk.read(in);
+        }
         book.read(frames);
+    }
+
+    private int format() {
+        return progress.isRoot() ? ROOT_FORMAT : FORMAT;
     }
 }

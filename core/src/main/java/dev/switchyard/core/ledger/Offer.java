@@ -13,7 +13,7 @@ public record Offer(
         List<Commit> commits,
         List<ShardReport> reports,
         @Nullable RestoreSlice slice) {
-    /** For a read. */
+    /** For a read that must see every tick and epoch that the leader knows. */
     public static final Offer NOTHING = of(List.of());
 
     public static Offer of(List<Commit> commits) {

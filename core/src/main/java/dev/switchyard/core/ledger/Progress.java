@@ -35,6 +35,11 @@ final class Progress {
         return group;
     }
 
+    /** Whether this group takes reports from shards, in place of commits. */
+    boolean isRoot() {
+        return settings.ledgerShards() > 1 && !group.isLedgerShard();
+    }
+
     /** Whether this group holds the rows of a partition, or of a bucket. */
     boolean holds(int partitionOrBucket) {
         return settings.ledgerOf(partitionOrBucket).equals(group);

@@ -2,6 +2,8 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.ShardReport.LaneReport;
 import dev.switchyard.core.ledger.Standing.LaneStanding;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,7 @@ final class RootDesk {
     private final WindowBook book;
     private final Shadows shadows;
     private final Archive archive;
-    /** By shard. It is in no snapshot, since each report renews it. */
+    /** By shard. */
     private final Map<Integer, LedgerVitals> vitals = new TreeMap<>();
 
     RootDesk(Progress progress, WindowBook book, Shadows shadows, Archive archive) {
@@ -56,5 +58,15 @@ final class RootDesk {
 
     LedgerVitals withShards(LedgerVitals own) {
         return vitals.values().stream().reduce(own, LedgerVitals::plus);
+    }
+
+    void write(Encoder out) {
+        out.putList(vitals.entrySet(), shard -> out.putVarint(shard.getKey()).putJson(shard.getValue()));
+    }
+
+    void read(Decoder in) {
+        for (int left = in.getInt(); left > 0; left--) {
+            vitals.put(in.getInt(), in.getJson(LedgerVitals.class));
+        }
     }
 }

@@ -4,6 +4,7 @@ import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.ledger.ReadBarrier;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReporter;
 import dev.switchyard.core.ledger.Standing;
@@ -64,6 +65,7 @@ final class LedgerMachine implements ReplicatedMachine {
     private final Shared node;
     private final Loop loop = new Loop("ledger");
     private final List<Parked> parked = new ArrayList<>();
+    private final ReadBarrier barrier = new ReadBarrier(() -> state().reads(), this::checkLeading);
     private @Nullable Open open;
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
@@ -216,8 +218,23 @@ final class LedgerMachine implements ReplicatedMachine {
                 reply.completeExceptionally(notLeader());
             }
         };
-        current.offer(question.offer(), nowMs, outcome);
-        current.poll(node.link.timeline(), nowMs);
+        if (question.offer() == null) {
+            barrier.read(outcome);
+        } else {
+            current.offer(question.offer(), nowMs, outcome);
+            current.poll(node.link.timeline(), nowMs);
+        }
+    }
+
+    private void checkLeading(Runnable confirmed, Runnable inDoubt) {
+        LedgerLeader asking = leader;
+        replica.confirmLeading()
+                .whenCompleteAsync(
+                        (done, failure) -> (failure == null && asking != null && asking.equals(leader)
+                                        ? confirmed
+                                        : inDoubt)
+                                .run(),
+                        loop);
     }
 
     private boolean answer(Parked waiting, LedgerReads reads) {

@@ -147,6 +147,7 @@ public final class LedgerService {
                             return () -> LedgerWire.writeWindows(owners, rows);
                         },
                         query.tenant() == null || windows.size() > 1)
+                .after(null)
                 .settledIf(reads -> windows.stream().allMatch(reads::isSealed))
                 .waitingFor(reads -> reads.isFinal(query.first()), query.waitMs());
     }

@@ -6,19 +6,20 @@ import dev.switchyard.protocol.Bytes;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to the ledger's leader.
  *
  * @param answer runs on the ledger's thread, and leaves what takes time to its result, which runs on another
- * @param offer what must be in the log before the answer
+ * @param offer what must be in the log before the answer, with every tick that the leader knows; null to write nothing
  * @param settled whether the answer can never change again, so that it needs no barrier
  * @param ready whether the answer is the one that the caller would wait for
  * @param slow whether the answer's second part reads the disk or many rows
  */
 record Question(
         Function<LedgerReads, Supplier<Bytes>> answer,
-        Offer offer,
+        @Nullable Offer offer,
         Predicate<LedgerReads> settled,
         Predicate<LedgerReads> ready,
         long waitMs,
@@ -37,7 +38,7 @@ record Question(
         return new Question(answer, Offer.NOTHING, reads -> false, reads -> true, 0, slow);
     }
 
-    Question after(Offer offered) {
+    Question after(@Nullable Offer offered) {
         return new Question(answer, offered, settled, ready, waitMs, slow);
     }
 

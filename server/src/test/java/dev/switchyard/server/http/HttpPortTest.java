@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
@@ -182,9 +183,12 @@ class HttpPortTest {
         Window window = new Window(60, 0);
         Totals rows = FakeNode.totals(
                 IntStream.range(0, 200_000).mapToObj(i -> "tenant-with-a-long-name-" + i), BigDecimal.TEN);
-        node.answer(
+        Totals few = FakeNode.totals(IntStream.range(0, 49).mapToObj(i -> "tenant-" + i), BigDecimal.TEN);
+        WindowHeader header = new WindowHeader(window, 1, true, 960, 1, 1, List.of(), Map.of());
+        node.answers.put(
                 "window",
-                new WindowView(window, new WindowHeader(window, 1, true, 960, 1, 1, List.of(), Map.of()), false, rows));
+                call -> CompletableFuture.completedFuture(
+                        new WindowView(window, header, false, call[1].equals(Selection.ALL) ? rows : few)));
         assertThat(client.get("/v1/windows/" + window).json().get("totals")).hasSize(rows.size());
 
         try (RawClient sleeper = new RawClient(node.port)) {

@@ -5,6 +5,7 @@ import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.Offer;
+import dev.switchyard.core.ledger.ReadBarrier;
 import dev.switchyard.core.ledger.SealedStore;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReporter;
@@ -28,8 +29,8 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
 
     public record Snapshot(List<Bytes> frames, MemorySealedStore sealed) {}
 
-    /** If {@code settled} holds, the answer can never change, and needs no barrier. */
-    public record Question<T>(Offer offer, Predicate<LedgerReads> settled, Function<LedgerReads, T> answer) {
+    /** If {@code settled} holds, the answer can never change, and needs no barrier. With no offer, it writes nothing. */
+    public record Question<T>(@Nullable Offer offer, Predicate<LedgerReads> settled, Function<LedgerReads, T> answer) {
         public static <T> Question<T> of(Function<LedgerReads, T> answer) {
             return new Question<>(Offer.NOTHING, reads -> false, answer);
         }
@@ -40,6 +41,7 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     private LedgerState state;
     private @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
+    private ReadBarrier barrier = newBarrier();
 
     LedgerReplica(Node node, ModelLog<Snapshot> log) {
         super(node.machine, log);
@@ -62,6 +64,7 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     @Override
     protected void restore(@Nullable Snapshot snapshot, boolean ownDisk) {
         leader = null;
+        barrier = newBarrier();
         sealed = snapshot == null ? new MemorySealedStore() : snapshot.sealed.copy();
         state = emptyState(node.cluster.charter.settings(), log.group, sealed);
         if (snapshot != null) {
@@ -107,6 +110,10 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
         }
     }
 
+    private ReadBarrier newBarrier() {
+        return new ReadBarrier(() -> state.reads(), this::confirmLeading);
+    }
+
     private void report(ShardReport report, Consumer<Standing> answered, Runnable failed) {
         node.cluster.askLedger(
                 machine,
@@ -123,7 +130,7 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
         } else if (question.settled.test(state.reads())) {
             reply.accept(Optional.of(question.answer.apply(state.reads())));
         } else {
-            leader.offer(question.offer, world.nowMs(), new LedgerLeader.Reply() {
+            LedgerLeader.Reply outcome = new LedgerLeader.Reply() {
                 @Override
                 public void confirmed(LedgerReads reads) {
                     reply.accept(Optional.of(question.answer.apply(reads)));
@@ -133,8 +140,13 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
                 public void inDoubt() {
                     reply.accept(Optional.empty());
                 }
-            });
-            poll();
+            };
+            if (question.offer == null) {
+                barrier.read(outcome);
+            } else {
+                leader.offer(question.offer, world.nowMs(), outcome);
+                poll();
+            }
         }
     }
 }

@@ -48,6 +48,17 @@ public final class ModelLog<S> {
             }
         }
 
+        /** As a round of heartbeats would: only a leader that is still the true one after the call hears from a majority. */
+        void confirm(Runnable confirmed, Runnable inDoubt) {
+            long committed = lastIndex();
+            leader.machine.after(world.hopMs(), () -> {
+                boolean followed = equals(reign) && isAble();
+                leader.machine.after(
+                        world.hopMs(),
+                        () -> (followed && leader.appliedIndex() >= committed ? confirmed : inDoubt).run());
+            });
+        }
+
         private void replicate() {
             if (replicating || uncommitted.isEmpty()) {
                 return;

@@ -21,7 +21,7 @@ public abstract class Replica<S> {
     protected final World world;
 
     private @Nullable Snapshot<S> snapshot;
-    private @Nullable Log reign;
+    private ModelLog<S>.@Nullable Reign reign;
     private long term;
     private long applied = -1;
     private boolean applying;
@@ -49,6 +49,14 @@ public abstract class Replica<S> {
     protected abstract void lead(Log appender);
 
     protected abstract void follow();
+
+    protected final void confirmLeading(Runnable confirmed, Runnable inDoubt) {
+        if (reign == null) {
+            inDoubt.run();
+        } else {
+            reign.confirm(confirmed, inDoubt);
+        }
+    }
 
     /** Drops the log through that index. */
     protected final void trim(long index, S state) {
@@ -86,7 +94,7 @@ public abstract class Replica<S> {
         restore(from == null ? null : from.state, ownDisk);
     }
 
-    final void stepUp(Log next, long nextTerm) {
+    final void stepUp(ModelLog<S>.Reign next, long nextTerm) {
         if (reign != null) {
             follow();
         }
