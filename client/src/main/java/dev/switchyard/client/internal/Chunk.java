@@ -6,7 +6,6 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Events of one partition, gathered from any number of deliveries, that are sent and answered together. */
 final class Chunk {
@@ -19,22 +18,10 @@ final class Chunk {
 
     private final Encoder events;
     private final List<Piece> pieces = new ArrayList<>();
-    private @Nullable Piece lastPiece;
     private int count;
 
-    /** Events that follow one another in a delivery's chain for this partition. */
-    private static final class Piece {
-        final Delivery delivery;
-        final int first;
-        int last;
-        int count = 1;
-
-        Piece(Delivery delivery, int first) {
-            this.delivery = delivery;
-            this.first = first;
-            this.last = first;
-        }
-    }
+    /** Slots of a delivery that follow one another. */
+    private record Piece(Delivery delivery, int slot, int count) {}
 
     Chunk(long sequence, long createdMs, int capacity) {
         this.sequence = sequence;
@@ -42,17 +29,10 @@ final class Chunk {
         events = new Encoder(capacity);
     }
 
-    void add(Delivery delivery, int event, byte[] array, int offset, int length) {
+    void add(Delivery delivery, int slot, int slots, byte[] array, int offset, int length) {
         events.putRaw(array, offset, length);
-        count++;
-        Piece piece = lastPiece;
-        if (piece != null && piece.delivery == delivery && delivery.next[piece.last] == event) {
-            piece.last = event;
-            piece.count++;
-        } else {
-            lastPiece = new Piece(delivery, event);
-            pieces.add(lastPiece);
-        }
+        count += slots;
+        pieces.add(new Piece(delivery, slot, slots));
     }
 
     int size() {
@@ -71,11 +51,9 @@ final class Chunk {
     void settle(byte[] codes, long loggedAtS) {
         int position = 0;
         for (Piece piece : pieces) {
-            Delivery delivery = piece.delivery;
-            for (int event = piece.first, left = piece.count; left > 0; event = delivery.next[event], left--) {
-                record(delivery, event, codes[position++], loggedAtS);
-            }
-            delivery.settle(piece.count);
+            piece.delivery.record(piece.slot, piece.count, codes, position, loggedAtS);
+            position += piece.count;
+            settle(piece.delivery, piece.slot, piece.count);
         }
     }
 
@@ -86,15 +64,13 @@ final class Chunk {
         EventReader reader = new EventReader(bytes());
         int position = 0;
         for (Piece piece : pieces) {
-            Delivery delivery = piece.delivery;
-            for (int event = piece.first, left = piece.count; left > 0; event = delivery.next[event], left--) {
+            for (int slot = piece.slot; slot < piece.slot + piece.count; slot++, position++) {
                 reader.next();
-                byte code = codes[position++];
-                if (code == Verdict.UNKNOWN.code()) {
-                    rest.add(delivery, event, reader.array(), reader.offset(), reader.length());
+                if (codes[position] == Verdict.UNKNOWN.code()) {
+                    rest.add(piece.delivery, slot, 1, reader.array(), reader.offset(), reader.length());
                 } else {
-                    record(delivery, event, code, loggedAtS);
-                    delivery.settle(1);
+                    piece.delivery.record(slot, 1, codes, position, loggedAtS);
+                    settle(piece.delivery, slot, 1);
                 }
             }
         }
@@ -103,21 +79,15 @@ final class Chunk {
 
     void giveUp(Setback setback) {
         for (Piece piece : pieces) {
-            Delivery delivery = piece.delivery;
-            delivery.explain(setback);
-            for (int event = piece.first, left = piece.count;
-                    inDoubt && left > 0;
-                    event = delivery.next[event], left--) {
-                delivery.doubt(event);
-            }
-            delivery.settle(piece.count);
+            piece.delivery.explain(setback);
+            settle(piece.delivery, piece.slot, piece.count);
         }
     }
 
-    private void record(Delivery delivery, int event, byte code, long loggedAtS) {
-        delivery.record(event, code, loggedAtS);
-        if (inDoubt || code == Verdict.UNKNOWN.code()) {
-            delivery.doubt(event);
+    private void settle(Delivery delivery, int slot, int slots) {
+        if (inDoubt) {
+            delivery.doubt(slot, slots);
         }
+        delivery.settle(slots);
     }
 }

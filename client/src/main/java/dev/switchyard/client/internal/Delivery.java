@@ -5,47 +5,71 @@ import dev.switchyard.protocol.Verdict;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** One submitted run on its way, and then its result. Only the router's thread records verdicts. */
+/**
+ * One submitted run on its way, and then its result. Verdicts are kept by the slots of its {@link Split}, so that a
+ * partition's lie together. One thread at a time works on it.
+ */
 final class Delivery implements BatchResult {
     final CompletableFuture<BatchResult> done = new CompletableFuture<>();
-    /** For each event, the next one of the same partition. */
-    final int[] next;
 
     private final byte[] codes;
     private final long[] loggedAtS;
     private final Map<Integer, String> refusedLocally;
-    private final AtomicInteger unsettled;
+    /** By event. Those that were refused locally share one slot, after all the others. */
+    private int[] slots = {};
+
+    private int unsettled;
     private @Nullable BitSet inDoubt;
-    private volatile String unknownBecause = "the leader could not judge it yet";
-    private volatile boolean overloaded;
+    private String unknownBecause = "the leader could not judge it yet";
+    private boolean overloaded;
 
     Delivery(int size, Map<Integer, String> refusedLocally) {
         this.refusedLocally = refusedLocally;
-        next = new int[size];
-        codes = new byte[size];
-        loggedAtS = new long[size];
-        // The submitter holds one count, so that the result cannot appear before it has queued every event.
-        unsettled = new AtomicInteger(size - refusedLocally.size() + 1);
-        refusedLocally.keySet().forEach(event -> codes[event] = Verdict.INVALID.code());
+        unsettled = size - refusedLocally.size();
+        codes = new byte[unsettled + 1];
+        loggedAtS = new long[unsettled + 1];
+        codes[unsettled] = Verdict.INVALID.code();
     }
 
-    boolean isRefusedLocally(int event) {
-        return codes[event] != Verdict.UNKNOWN.code();
+    /** How many events its run has. */
+    int travelling() {
+        return codes.length - 1;
     }
 
-    void record(int event, byte code, long atS) {
-        codes[event] = code;
-        loggedAtS[event] = atS;
+    /** Takes the slot of each event of the run. */
+    void seat(int[] runSlots) {
+        slots = refusedLocally.isEmpty() ? runSlots : new int[runSlots.length + refusedLocally.size()];
+        for (int event = 0, next = 0; !refusedLocally.isEmpty() && event < slots.length; event++) {
+            slots[event] = refusedLocally.containsKey(event) ? travelling() : runSlots[next++];
+        }
     }
 
-    void doubt(int event) {
+    /** Ends it with none of its events sent. */
+    void refuse(Setback setback) {
+        if (slots.length == 0) {
+            seat(new int[travelling()]);
+        }
+        explain(setback);
+        settle(travelling());
+    }
+
+    void record(int slot, int count, byte[] verdicts, int from, long atS) {
+        for (int i = 0; i < count; i++) {
+            codes[slot + i] = verdicts[from + i];
+            loggedAtS[slot + i] = atS;
+            if (verdicts[from + i] == Verdict.UNKNOWN.code()) {
+                doubt(slot + i, 1);
+            }
+        }
+    }
+
+    void doubt(int slot, int count) {
         if (inDoubt == null) {
             inDoubt = new BitSet(codes.length);
         }
-        inDoubt.set(event);
+        inDoubt.set(slot, slot + count);
     }
 
     /** Says why some events are left unknown. */
@@ -57,29 +81,30 @@ final class Delivery implements BatchResult {
     }
 
     void settle(int events) {
-        if (events > 0 && unsettled.addAndGet(-events) == 0) {
+        unsettled -= events;
+        if (unsettled == 0) {
             done.complete(this);
         }
     }
 
     @Override
     public int size() {
-        return codes.length;
+        return slots.length;
     }
 
     @Override
     public Verdict verdict(int event) {
-        return Verdict.of(codes[event]);
+        return Verdict.of(codes[slots[event]]);
     }
 
     @Override
     public long loggedAtS(int event) {
-        return loggedAtS[event];
+        return loggedAtS[slots[event]];
     }
 
     @Override
     public boolean wasInDoubt(int event) {
-        return inDoubt != null && inDoubt.get(event);
+        return inDoubt != null && inDoubt.get(slots[event]);
     }
 
     @Override

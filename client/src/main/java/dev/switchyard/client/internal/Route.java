@@ -117,7 +117,6 @@ final class Route {
     }
 
     void close() {
-        intake.close();
         recall(flight -> true);
         resting.forEach(rest -> again.add(rest.chunk));
         resting.clear();

@@ -10,7 +10,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,8 +22,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes events to their partitions' leaders. The submitting thread splits a run by partition. The router's own thread
- * works in rounds: each sends what has gathered since the last, as one request for each node.
+ * Takes events to their partitions' leaders. The submitting thread sorts a run by partition, and touches no
+ * partition's state. The router's own thread works in rounds: each sends what has arrived since the last, as one request
+ * for each node.
  */
 public final class Router implements AutoCloseable {
     private static final int MAX_REQUEST_BYTES = 2 << 20;
@@ -38,9 +41,11 @@ public final class Router implements AutoCloseable {
     private final Carrier carrier;
     private final RoutingPolicy policy;
     private final List<Route> routes;
+    private final Queue<Split> arrivals = new ConcurrentLinkedQueue<>();
     private final AtomicLong heldBytes = new AtomicLong();
     private final AtomicBoolean running = new AtomicBoolean();
     private final ScheduledExecutorService loop = Loops.start("router");
+    private volatile boolean closed;
 
     public Router(int partitions, int spread, Leaders leaders, Carrier carrier, RoutingPolicy policy) {
         this.leaders = leaders;
@@ -62,12 +67,10 @@ public final class Router implements AutoCloseable {
     public CompletableFuture<BatchResult> submit(Bytes run, int size, Map<Integer, String> refused) {
         Delivery delivery = new Delivery(size, refused);
         if (heldBytes.get() >= policy.maxBytes()) {
-            delivery.explain(Setback.OVERLOADED);
-            delivery.settle(size - refused.size());
+            delivery.refuse(Setback.OVERLOADED);
         } else {
             enqueue(new Split(run, delivery, partitioner, routes.size()));
         }
-        delivery.settle(1);
         return delivery.done;
     }
 
@@ -80,20 +83,40 @@ public final class Router implements AutoCloseable {
     @Override
     public void close() {
         loop.execute(() -> {
+            closed = true;
+            refuseArrivals();
             routes.forEach(Route::close);
             loop.shutdown();
         });
     }
 
     private void enqueue(Split split) {
-        long nowMs = Loops.nowMs();
-        for (int event = 0; event < split.delivery.size(); event++) {
-            int partition = split.partitionStartingAt(event);
-            if (partition != Split.END) {
-                routes.get(partition).intake.add(split, event, nowMs);
+        if (split.shares() == 0) {
+            split.delivery.settle(0);
+            return;
+        }
+        heldBytes.addAndGet(split.array.length);
+        arrivals.add(split);
+        if (closed) {
+            refuseArrivals();
+        } else {
+            wake();
+        }
+    }
+
+    private void refuseArrivals() {
+        for (Split split = arrivals.poll(); split != null; split = arrivals.poll()) {
+            heldBytes.addAndGet(-split.array.length);
+            split.delivery.refuse(Setback.CLOSED);
+        }
+    }
+
+    private void takeArrivals(long nowMs) {
+        for (Split split = arrivals.poll(); split != null; split = arrivals.poll()) {
+            for (int share = 0; share < split.shares(); share++) {
+                routes.get(split.partition(share)).intake.add(split, share, nowMs);
             }
         }
-        wake();
     }
 
     private void wake() {
@@ -103,6 +126,9 @@ public final class Router implements AutoCloseable {
     }
 
     private void round() {
+        if (closed) {
+            return;
+        }
         if (heldBytes.get() == 0) {
             running.set(false);
             wake();
@@ -120,6 +146,7 @@ public final class Router implements AutoCloseable {
 
     private Map<String, List<Flight>> departures() {
         long nowMs = Loops.nowMs();
+        takeArrivals(nowMs);
         Map<String, List<Flight>> byNode = new HashMap<>();
         Consumer<Flight> gather = flight -> byNode.computeIfAbsent(flight.address, unused -> new ArrayList<>())
                 .add(flight);

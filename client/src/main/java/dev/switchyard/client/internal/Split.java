@@ -4,60 +4,100 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Partitioner;
+import java.util.Arrays;
 
-/** A run's events, chained by partition in their order. */
+/**
+ * A copy of a run with each partition's events together, in their order. An event's place in it is its <em>slot</em>,
+ * and a partition's events are a <em>share</em>.
+ */
 final class Split {
-    static final int END = -1;
-
     final Delivery delivery;
     final byte[] array;
-    /** Event {@code i} lies from {@code offsets[i]} to {@code offsets[i + 1]}. */
+    /** Slot {@code i} lies from {@code offsets[i]} to {@code offsets[i + 1]}. */
     final int[] offsets;
 
-    private final int[] partitionOf;
-    /** For each partition, one more than its first event; 0 if it has none. */
-    private final int[] heads;
+    private final int[] partitions;
+    /** For each share: first how many events it has, then its next free slot, and at last where its slots end. */
+    private final int[] slotEnds;
 
-    Split(Bytes run, Delivery delivery, Partitioner partitioner, int partitions) {
+    private int shares;
+
+    Split(Bytes run, Delivery delivery, Partitioner partitioner, int partitionCount) {
         this.delivery = delivery;
-        int size = delivery.size();
-        array = run.array();
-        offsets = new int[size + 1];
-        partitionOf = new int[size];
-        heads = new int[partitions];
-        locate(run, partitioner);
-        for (int event = size - 1; event >= 0; event--) {
-            int partition = partitionOf[event];
-            if (partition != END) {
-                delivery.next[event] = heads[partition] - 1;
-                heads[partition] = event + 1;
-            }
+        int count = delivery.travelling();
+        partitions = new int[Math.min(count, partitionCount)];
+        slotEnds = new int[partitions.length];
+        int[] slots = new int[count];
+        int[] lengths = new int[count];
+        findShares(run, partitioner, new short[partitionCount], slots, lengths);
+        offsets = new int[count + 1];
+        giveSlots(slots, lengths);
+        array = new byte[run.length()];
+        for (int event = 0, from = run.offset(); event < count; from += lengths[event++]) {
+            System.arraycopy(run.array(), from, array, offsets[slots[event]], lengths[event]);
         }
+        delivery.seat(slots);
     }
 
-    /** The partition whose chain starts at this event, or {@link #END}. */
-    int partitionStartingAt(int event) {
-        int partition = partitionOf[event];
-        return partition != END && heads[partition] == event + 1 ? partition : END;
+    int shares() {
+        return shares;
     }
 
-    private void locate(Bytes run, Partitioner partitioner) {
+    int partition(int share) {
+        return partitions[share];
+    }
+
+    int firstSlot(int share) {
+        return share == 0 ? 0 : slotEnds[share - 1];
+    }
+
+    int endSlot(int share) {
+        return slotEnds[share];
+    }
+
+    /** The end of as many slots as fit in so many bytes, which may be none. */
+    int endWithin(int from, int to, int bytes) {
+        int limit = offsets[from] + Math.max(0, bytes);
+        if (offsets[to] <= limit) {
+            return to;
+        }
+        int found = Arrays.binarySearch(offsets, from, to, limit);
+        return found >= 0 ? found : -found - 2;
+    }
+
+    private void findShares(Bytes run, Partitioner partitioner, short[] shareNumbers, int[] shareOf, int[] lengths) {
         EventReader reader = new EventReader(run);
-        int offset = run.offset();
-        for (int event = 0; event < partitionOf.length; event++) {
-            offsets[event] = offset;
-            if (delivery.isRefusedLocally(event)) {
-                partitionOf[event] = END;
-            } else if (reader.next()) {
-                partitionOf[event] = partitioner.partition(reader);
-                offset += reader.length();
-            } else {
+        for (int event = 0; event < lengths.length; event++) {
+            if (!reader.next()) {
                 throw new MalformedException("the run has fewer events than was said");
             }
+            int partition = partitioner.partition(reader);
+            if (shareNumbers[partition] == 0) {
+                partitions[shares] = partition;
+                shareNumbers[partition] = (short) ++shares;
+            }
+            shareOf[event] = shareNumbers[partition] - 1;
+            slotEnds[shareOf[event]]++;
+            lengths[event] = reader.length();
         }
-        if (offset != run.end()) {
+        if (reader.next()) {
             throw new MalformedException("the run has more events than was said");
         }
-        offsets[partitionOf.length] = offset;
+    }
+
+    /** Replaces each event's share with its slot. */
+    private void giveSlots(int[] slots, int[] lengths) {
+        for (int share = 0, slot = 0; share < shares; share++) {
+            int count = slotEnds[share];
+            slotEnds[share] = slot;
+            slot += count;
+        }
+        for (int event = 0; event < slots.length; event++) {
+            slots[event] = slotEnds[slots[event]]++;
+            offsets[slots[event] + 1] = lengths[event];
+        }
+        for (int slot = 0; slot < slots.length; slot++) {
+            offsets[slot + 1] += offsets[slot];
+        }
     }
 }

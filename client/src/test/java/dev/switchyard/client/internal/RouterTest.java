@@ -1,5 +1,6 @@
 package dev.switchyard.client.internal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.client.BatchResult;
@@ -8,13 +9,18 @@ import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -29,9 +35,8 @@ class RouterTest {
             results = Stream.generate(() -> router.submit(EVENT, 1, Map.of()))
                     .limit(30)
                     .toList();
+            assertThat(results.subList(10, 30)).allMatch(result -> result.join().overloaded());
             assertThat(router.heldBytes()).isEqualTo(10L * EVENT.length());
-            assertThat(results.subList(10, 30))
-                    .allMatch(result -> result.getNow(null).overloaded());
         }
         assertThat(results).allMatch(result -> result.join().verdict(0) == Verdict.UNKNOWN);
     }
@@ -72,6 +77,46 @@ class RouterTest {
             router.submit(request.bytes(), count, Map.of()).join();
         }
         assertThat(unansweredBytes.get()).isBetween(1L, 6L << 20);
+    }
+
+    @Test
+    void eachEventGetsItsOwnVerdictAmongRefusedOnesAndAcrossChunks() {
+        Partitioner partitioner = new Partitioner(7, 2);
+        Carrier byTime = (address, runs) -> runs.stream()
+                .map(run -> {
+                    Encoder codes = new Encoder();
+                    assertThat(run.events().length()).isLessThanOrEqualTo(Chunk.MAX_BYTES);
+                    for (EventReader event = new EventReader(run.events()); event.next(); ) {
+                        assertThat(partitioner.partition(event)).isEqualTo(run.partition());
+                        codes.putByte((int) event.timeNanos());
+                    }
+                    return CompletableFuture.completedFuture(new Verdicts(
+                            Verdicts.Outcome.JUDGED, 1, codes.bytes().copy()));
+                })
+                .toList();
+        Random random = new Random(1);
+        List<Verdict> expected = random.ints(20_000, 1, 6)
+                .mapToObj(code -> Verdict.of((byte) code))
+                .toList();
+        Map<Integer, String> refused = new HashMap<>();
+        Encoder run = new Encoder();
+        for (int event = 0; event < expected.size(); event++) {
+            Bytes name = Bytes.of(Integer.toString(event).getBytes(UTF_8));
+            if (expected.get(event) == Verdict.INVALID) {
+                refused.put(event, "refused");
+            } else {
+                Bytes rest = Bytes.of(new byte[random.nextInt(600)]);
+                EventFormat.write(run, expected.get(event).code(), name, name, name, name, new Amount(), rest);
+            }
+        }
+        try (Router router =
+                new Router(7, 2, group -> "a:1", byTime, RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 30))) {
+            BatchResult result =
+                    router.submit(run.bytes(), expected.size(), refused).join();
+            assertThat(IntStream.range(0, result.size()).mapToObj(result::verdict))
+                    .isEqualTo(expected);
+            assertThat(router.heldBytes()).isZero();
+        }
     }
 
     private static Bytes event() {

@@ -16,10 +16,11 @@ final class BatchReader {
     private final SortedMap<Integer, String> problems = new TreeMap<>();
     private int count;
 
-    BatchReader(Bytes body, int maxEvents) {
+    BatchReader(Bytes body, int maxEvents, Encoder run) {
         this.body = Text.withoutByteOrderMark(body);
         this.maxEvents = maxEvents;
-        run = new Encoder(body.length()); // A run is seldom longer than its JSON, and growing it costs a copy.
+        this.run = run;
+        run.truncate(0);
     }
 
     DecodedEvents readJson() {

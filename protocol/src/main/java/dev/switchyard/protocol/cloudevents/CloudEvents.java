@@ -30,7 +30,12 @@ public final class CloudEvents {
      * @throws TooManyEventsException past {@code maxEvents}
      */
     public static DecodedEvents decodeJson(Bytes body, int maxEvents) {
-        return new BatchReader(body, maxEvents).readJson();
+        return decodeJson(body, maxEvents, runFor(body));
+    }
+
+    /** The same, into a buffer that is emptied first. The result is valid until that is next used. */
+    public static DecodedEvents decodeJson(Bytes body, int maxEvents, Encoder run) {
+        return new BatchReader(body, maxEvents, run).readJson();
     }
 
     /**
@@ -39,12 +44,17 @@ public final class CloudEvents {
      * @throws TooManyEventsException past {@code maxEvents}
      */
     public static DecodedEvents decodeLines(Bytes body, int maxEvents) {
-        return new BatchReader(body, maxEvents).readLines();
+        return decodeLines(body, maxEvents, runFor(body));
+    }
+
+    /** The same, into a buffer that is emptied first. The result is valid until that is next used. */
+    public static DecodedEvents decodeLines(Bytes body, int maxEvents, Encoder run) {
+        return new BatchReader(body, maxEvents, run).readLines();
     }
 
     /** Reads exactly one event in structured mode. Anything else is one invalid event. */
     public static DecodedEvents decodeOne(Bytes body) {
-        return new BatchReader(body, 1).readOne();
+        return new BatchReader(body, 1, runFor(body)).readOne();
     }
 
     /**
@@ -99,6 +109,11 @@ public final class CloudEvents {
             at += escape ? 3 : 1;
         }
         return out.bytes().copy();
+    }
+
+    /** A run is seldom longer than its JSON, and growing it costs a copy. */
+    private static Encoder runFor(Bytes body) {
+        return new Encoder(body.length());
     }
 
     private static DecodedEvents invalid(String problem) {

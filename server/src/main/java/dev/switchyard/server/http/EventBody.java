@@ -3,6 +3,7 @@ package dev.switchyard.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
@@ -34,7 +35,8 @@ final class EventBody {
 
     private EventBody() {}
 
-    static DecodedEvents decode(HttpHeaders headers, Bytes sent) {
+    /** The result may lie in {@code run}. */
+    static DecodedEvents decode(HttpHeaders headers, Bytes sent, Encoder run) {
         Bytes body = isCompressed(headers) ? inflate(sent) : sent;
         String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE);
         String mediaType =
@@ -50,9 +52,9 @@ final class EventBody {
                         "application/cloudevents+json",
                         "application/cloudevents-batch+json",
                         "",
-                        CURL_DEFAULT -> CloudEvents.decodeJson(toUtf8(body, contentType), MAX_EVENTS);
+                        CURL_DEFAULT -> CloudEvents.decodeJson(toUtf8(body, contentType), MAX_EVENTS, run);
                 case "application/x-ndjson", "application/ndjson", "application/jsonl", "application/x-jsonlines" ->
-                    CloudEvents.decodeLines(toUtf8(body, contentType), MAX_EVENTS);
+                    CloudEvents.decodeLines(toUtf8(body, contentType), MAX_EVENTS, run);
                 default ->
                     throw new Problem(
                             415,
@@ -93,7 +95,8 @@ final class EventBody {
     }
 
     private static Bytes toUtf8(Bytes body, @Nullable String contentType) {
-        CharSequence name = contentType == null ? null : HttpUtil.getCharsetAsSequence(contentType);
+        CharSequence name =
+                contentType == null || contentType.indexOf(';') < 0 ? null : HttpUtil.getCharsetAsSequence(contentType);
         if (name == null) {
             return body;
         }

@@ -1,5 +1,6 @@
 package dev.switchyard.server.http;
 
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
 import dev.switchyard.server.ingest.Gateway;
@@ -16,6 +17,9 @@ final class EventsRoute {
     private static final int INLINE_BYTES = 1024 * 1024;
 
     private static final long MAX_QUEUED_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** The gateway copies a run, so each network thread needs only one buffer. */
+    private static final ThreadLocal<Encoder> RUNS = ThreadLocal.withInitial(Encoder::new);
 
     private final Gateway gateway;
     private final NodeMetrics metrics;
@@ -35,7 +39,7 @@ final class EventsRoute {
 
     private CompletableFuture<Response> post(Request request) {
         if (request.body().length() <= INLINE_BYTES && !EventBody.isCompressed(request.headers())) {
-            return submit(request);
+            return submit(request, RUNS.get());
         }
         long queuedNs = System.nanoTime();
         return CompletableFuture.completedFuture(request)
@@ -47,11 +51,11 @@ final class EventsRoute {
         if (System.nanoTime() - queuedNs > MAX_QUEUED_NS) {
             throw Backlog.refusal();
         }
-        return submit(request);
+        return submit(request, new Encoder(request.body().length()));
     }
 
-    private CompletableFuture<Response> submit(Request request) {
-        DecodedEvents events = EventBody.decode(request.headers(), request.body());
+    private CompletableFuture<Response> submit(Request request, Encoder run) {
+        DecodedEvents events = EventBody.decode(request.headers(), request.body(), run);
         VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics);
         if (events.validCount() == 0) {
             return CompletableFuture.completedFuture(writer.write(null));

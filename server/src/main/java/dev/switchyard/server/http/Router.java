@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Finds a request's route and checks its token, before any of its body is kept. */
 final class Router {
@@ -24,6 +23,9 @@ final class Router {
     private static final int MAX_PARAMETERS = 64;
 
     private final List<Entry> entries;
+    /** Nearly every request is for this one, so its URL is not parsed. */
+    private final Entry events;
+
     private final ClusterLink link;
 
     private record Entry(Route route, String[] segments, ByteBudget bodies) {}
@@ -35,17 +37,21 @@ final class Router {
         entries = routes.stream()
                 .map(route -> new Entry(route, route.path().split("/", -1), new ByteBudget(route.inFlightBytes())))
                 .toList();
+        events = find("POST", EventsRoute.PATH.split("/", -1));
     }
 
     /** Throws a {@link Problem} if the request may not go on. */
     Match match(HttpRequest head) {
+        if (head.method().equals(HttpMethod.POST) && head.uri().equals(EventsRoute.PATH)) {
+            return new Match(events.route(), events.bodies(), authorize(events, head), Map.of());
+        }
         // Netty gives one char for each byte, and people paste names into URLs without escaping them.
         String target = new String(head.uri().getBytes(StandardCharsets.ISO_8859_1), UTF_8);
         QueryStringDecoder uri = new QueryStringDecoder(target, UTF_8, true, MAX_PARAMETERS, true);
         String[] segments = uri.rawPath().split("/", -1);
         Entry entry = find(
                 head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name(), segments);
-        Grant grant = authorize(entry.route().access(), head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        Grant grant = authorize(entry, head);
         try {
             return new Match(entry.route(), entry.bodies(), grant, parameters(entry, segments, uri));
         } catch (IllegalArgumentException e) {
@@ -78,7 +84,9 @@ final class Router {
         return fits;
     }
 
-    private Grant authorize(Access access, @Nullable String authorization) {
+    private Grant authorize(Entry entry, HttpRequest head) {
+        Access access = entry.route().access();
+        String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
         if (access == Access.PUBLIC) {
             return ANONYMOUS;
         }
