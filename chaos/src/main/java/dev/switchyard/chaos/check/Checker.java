@@ -25,6 +25,7 @@ public final class Checker {
         new ReadCheck(run, findings).check();
         NavigableMap<Long, OwnersRead> owners = new OwnerCheck(run, findings).check();
         new CommandCheck(run, owners, findings).check();
+        new FeedCheck(run, findings).check();
         checkLogTime(run, findings);
         checkRecovery(run, owners.keySet(), findings);
         Report.Checked checked = new Report.Checked(

@@ -44,6 +44,7 @@ record OwnerCheck(Run run, Findings findings) {
         }
         long epoch = 0;
         for (OwnersRead read : byStart.values()) {
+            checkStep(byEpoch.getOrDefault(read.epoch() - 1, read), read);
             findings.require(
                     read.epoch() >= epoch,
                     OWNERS,
@@ -71,6 +72,30 @@ record OwnerCheck(Run run, Findings findings) {
                 "%s was open at %s",
                 read.window(),
                 Run.time(read.span().endUs()));
+    }
+
+    /** A ramp has one candidate, and a step either gives it buckets or takes some back. */
+    private void checkStep(OwnersRead before, OwnersRead read) {
+        findings.require(
+                read.buckets().values().stream()
+                                .filter(words -> !words.isEmpty())
+                                .count()
+                        <= 2,
+                Promise.COMMANDS,
+                "%s has two candidates among %s",
+                read.window(),
+                read.buckets().keySet());
+        for (String version : read.buckets().keySet()) {
+            BitSet kept = before.bucketsOf(version);
+            int had = kept.cardinality();
+            kept.and(read.bucketsOf(version));
+            findings.require(
+                    kept.cardinality() == Math.min(had, read.bucketsOf(version).cardinality()),
+                    Promise.COMMANDS,
+                    "%s both gained and lost buckets in epoch %s",
+                    version,
+                    read.epoch());
+        }
     }
 
     private void checkSame(OwnersRead first, OwnersRead read) {

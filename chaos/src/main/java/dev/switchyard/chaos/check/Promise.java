@@ -18,6 +18,8 @@ public enum Promise {
     OWNERS,
     /** A command's epoch takes effect when its reply says, does what was asked, and stays until the next command. */
     COMMANDS,
+    /** The feed gives every node's readers the same positions, runs ahead of no read, and misses no sealed window. */
+    FEED,
     /** Log time never goes back, and never runs ahead of real time. */
     LOG_TIME,
     /** Once the faults are over, every event gets a verdict, every window seals and every replica catches up. */

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 public final class Clients implements AutoCloseable {
     private static final int TENANTS = 48;
     private static final long PROBE_PERIOD_MS = 80;
+    private static final long FEED_PERIOD_MS = 300;
     private static final int WINDOWS_A_CALL = 500;
 
     /** What the operator does. */
@@ -49,6 +50,10 @@ public final class Clients implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<Future<?>> tasks = new ArrayList<>();
     private final AtomicLong oldestPendingS = new AtomicLong();
+
+    /** Two sinks follow the feed, each through any node, so that their pages can be compared. */
+    private final List<AtomicLong> feedPositions = List.of(new AtomicLong(), new AtomicLong());
+
     private volatile boolean finishing;
     private volatile boolean closed;
 
@@ -69,6 +74,8 @@ public final class Clients implements AutoCloseable {
         startSender(new HttpWay(endpoints, history), random.split(), batch);
         oldestPendingS.set(run.settings().nextBoundaryS(history.nowS()));
         nodes.forEach(node -> startReader(node, random.split()));
+        feedPositions.forEach(
+                position -> repeat(FEED_PERIOD_MS, () -> anyReader().feed(position)));
         operator = new Operator(nodes, history, random.split(), commands == Commands.ALL);
         if (commands != Commands.NONE) {
             repeat(Math.min(run.settings().smallestS(), 10) * 500, this::operate);
@@ -149,6 +156,7 @@ public final class Clients implements AutoCloseable {
         for (long sizeS : settings.windowsS()) {
             sweep(Window.containing(sizeS, fromS), toS, deadlineS);
         }
+        insist(deadlineS, reader -> reader.feed(feedPositions.get(0)));
         insist(deadlineS, Reader::status);
         closed = true;
         for (Future<?> task : tasks) {
@@ -177,10 +185,13 @@ public final class Clients implements AutoCloseable {
     }
 
     private void insist(long deadlineS, Predicate<Reader> done) throws InterruptedException {
-        while (!done.test(readers.get(ThreadLocalRandom.current().nextInt(readers.size())))
-                && history.nowS() < deadlineS) {
+        while (!done.test(anyReader()) && history.nowS() < deadlineS) {
             Thread.sleep(200);
         }
+    }
+
+    private Reader anyReader() {
+        return readers.get(ThreadLocalRandom.current().nextInt(readers.size()));
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.chaos.history.Entry.Attempt;
 import dev.switchyard.chaos.history.Entry.Event;
 import dev.switchyard.chaos.history.Entry.Send;
+import dev.switchyard.chaos.history.Entry.Surprise;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.protocol.Bytes;
@@ -44,6 +45,7 @@ final class HttpWay implements Sender.Way {
     @Override
     public CompletableFuture<Send> send(List<Event> events) {
         node = (node + 1) % endpoints.urls().size();
+        int number = node + 1;
         URI url = endpoints.urls().get(node);
         byte[] body =
                 Json.encode(events.stream().map(HttpWay::cloudEvent).toList()).copy();
@@ -56,6 +58,7 @@ final class HttpWay implements Sender.Way {
         long beginUs = history.nowUs();
         return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
                 .orTimeout(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .thenApply(reply -> noteMissingRetryAfter(reply, beginUs, number))
                 .thenApply(reply -> new Send(
                         history.since(beginUs),
                         url.toString(),
@@ -63,6 +66,15 @@ final class HttpWay implements Sender.Way {
                         attempts(events, Json.decode(Bytes.of(reply.body()), JsonNode.class))))
                 .exceptionally(failure -> new Send(
                         history.since(beginUs), url.toString(), 0, attempts(events, Json.MAPPER.missingNode())));
+    }
+
+    private HttpResponse<byte[]> noteMissingRetryAfter(HttpResponse<byte[]> reply, long beginUs, int number) {
+        int status = reply.statusCode();
+        if ((status == 429 || status == 503)
+                && reply.headers().firstValue("Retry-After").isEmpty()) {
+            history.add(new Surprise(history.since(beginUs), number, status + " without Retry-After"));
+        }
+        return reply;
     }
 
     private static Map<String, Object> cloudEvent(Event event) {

@@ -3,6 +3,7 @@ package dev.switchyard.chaos.clients;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.api.ApiException;
+import dev.switchyard.client.api.Changes;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Owners;
 import dev.switchyard.client.api.Row;
@@ -21,12 +22,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads through one node, once a call, and records each answer. A call that gets none returns false. */
 final class Reader {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final int CHANGES_A_CALL = 100;
 
     private final int node;
     private final ClusterApi api;
@@ -126,6 +129,17 @@ final class Reader {
                     reply.caughtUp(),
                     leaders));
             return reply.caughtUp();
+        });
+    }
+
+    /** Reads the feed after a position and moves it on. Returns whether it had reached the end. */
+    boolean feed(AtomicLong position) {
+        return ask(beginUs -> {
+            long after = position.get();
+            Changes reply = api.changes(after, CHANGES_A_CALL, Duration.ZERO);
+            history.add(new Entry.FeedRead(history.since(beginUs), node, after, reply));
+            position.set(reply.next());
+            return reply.changes().isEmpty();
         });
     }
 

@@ -3,6 +3,7 @@ package dev.switchyard.chaos.history;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.switchyard.client.api.Changes;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.Usage;
 import dev.switchyard.core.control.Command;
@@ -26,13 +27,16 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Entry.UsageRead.class),
     @JsonSubTypes.Type(Entry.OwnersRead.class),
     @JsonSubTypes.Type(Entry.StatusRead.class),
+    @JsonSubTypes.Type(Entry.FeedRead.class),
     @JsonSubTypes.Type(Entry.Order.class),
     @JsonSubTypes.Type(Entry.Surprise.class),
     @JsonSubTypes.Type(Entry.Fault.class),
     @JsonSubTypes.Type(Entry.End.class)
 })
 public sealed interface Entry {
-    int FORMAT = 1;
+    int FORMAT = 2;
+
+    int FIRST_FORMAT_WITH_FEED = 2;
 
     /**
      * When a call began and ended, in Unix microseconds on the recorder's one monotonic clock. So if one call's end is
@@ -109,6 +113,8 @@ public sealed interface Entry {
     record StatusRead(
             Span span, int node, long logTimeS, boolean degraded, boolean caughtUp, Map<String, String> leaders)
             implements Entry {}
+
+    record FeedRead(Span span, int node, long after, Changes reply) implements Entry {}
 
     enum Result {
         DONE,

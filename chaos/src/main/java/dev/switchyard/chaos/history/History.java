@@ -32,8 +32,8 @@ public final class History implements AutoCloseable {
                 new InputStreamReader(new GZIPInputStream(Files.newInputStream(path), BUFFER_BYTES), UTF_8))) {
             List<Entry> entries =
                     Json.MAPPER.readerFor(Entry.class).<Entry>readValues(lines).readAll();
-            if (entries.isEmpty() || !(entries.get(0) instanceof Entry.Start start) || start.format() != Entry.FORMAT) {
-                throw new IOException(path + " is not a record of format " + Entry.FORMAT);
+            if (entries.isEmpty() || !(entries.get(0) instanceof Entry.Start start) || start.format() > Entry.FORMAT) {
+                throw new IOException(path + " is not a record of format " + Entry.FORMAT + " or older");
             }
             return entries;
         }

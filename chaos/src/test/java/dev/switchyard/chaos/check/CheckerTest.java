@@ -14,14 +14,18 @@ import dev.switchyard.chaos.history.Entry.Span;
 import dev.switchyard.chaos.history.Entry.StatusRead;
 import dev.switchyard.chaos.history.Entry.UsageRead;
 import dev.switchyard.chaos.history.History;
+import dev.switchyard.client.api.Changes;
+import dev.switchyard.client.api.Changes.Change;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -172,6 +176,89 @@ class CheckerTest {
     void aWindowThatNeverSealsIsCaught() {
         record.removeIf(entry -> entry instanceof UsageRead usage && usage.windows() > 3);
         assertBroken(Promise.RECOVERY);
+    }
+
+    @Test
+    void aSecondCandidateIsCaught() {
+        OwnersRead read = first(OwnersRead.class, OwnersRead::fixed);
+        addNextEpoch(read, 1, Map.of("v1", words(1L), "v2", words(2L), "v3", words(~3L)));
+        assertThat(Checker.check(record).examples()).anyMatch(example -> example.contains("two candidates"));
+    }
+
+    @Test
+    void aStepThatDropsTheBucketsOfALowerOneIsCaught() {
+        OwnersRead read = first(OwnersRead.class, OwnersRead::fixed);
+        addNextEpoch(read, 1, Map.of("v1", words(~1L), "v2", words(1L)));
+        addNextEpoch(read, 2, Map.of("v1", words(~6L), "v2", words(6L)));
+        assertThat(Checker.check(record).examples()).anyMatch(example -> example.contains("gained and lost"));
+    }
+
+    @Test
+    void aTrueFeedPasses() {
+        addFeed(trueFeed());
+        assertThat(Checker.check(record).examples()).isEmpty();
+    }
+
+    @Test
+    void aFeedThatMissesASealedWindowIsCaught() {
+        List<Change> feed = trueFeed();
+        addFeed(feed.subList(1, feed.size()));
+        assertBroken(Promise.FEED);
+    }
+
+    @Test
+    void aPageThatSkipsWhatAnotherListsIsCaught() {
+        List<Change> feed = trueFeed();
+        addFeed(feed);
+        addFeed(feed.subList(1, feed.size()));
+        assertBroken(Promise.FEED);
+    }
+
+    @Test
+    void aPositionThatNamesTwoWindowsIsCaught() {
+        List<Change> feed = trueFeed();
+        addFeed(feed);
+        addFeed(List.of(new Change(1, "2s", Instant.EPOCH, 1, true, Instant.EPOCH)));
+        assertBroken(Promise.FEED);
+    }
+
+    @Test
+    void aFeedThatRunsAheadOfReadsIsCaught() {
+        addFeed(trueFeed());
+        doctor(
+                record.get(record.size() - 1),
+                page -> page.putArray("span").add(0).add(1));
+        assertBroken(Promise.FEED);
+    }
+
+    private void addNextEpoch(OwnersRead after, int step, Map<String, List<Long>> buckets) {
+        Window window = new Window(after.window().sizeS(), after.window().startS() + step * 3600L);
+        record.add(new OwnersRead(after.span(), 1, window, 1000 + step, buckets, 4096));
+    }
+
+    private static List<Long> words(long word) {
+        return Collections.nCopies(64, word);
+    }
+
+    /** The real record is older than the check of the feed, so its feed is made from its sealed reads. */
+    private static List<Change> trueFeed() {
+        Map<Window, Change> feed = new LinkedHashMap<>();
+        for (Read read : new Run(real).reads) {
+            if (read.sealed() && !read.rows().isEmpty()) {
+                Window window = read.window();
+                Instant start = Instant.ofEpochSecond(window.startS());
+                Instant asOf = Instant.ofEpochSecond(read.asOfS());
+                feed.putIfAbsent(
+                        window, new Change(feed.size() + 1, window.sizeS() + "s", start, read.version(), true, asOf));
+            }
+        }
+        return List.copyOf(feed.values());
+    }
+
+    private void addFeed(List<Change> changes) {
+        doctor(record.get(0), start -> start.put("format", Entry.FIRST_FORMAT_WITH_FEED));
+        Changes page = new Changes(changes, changes.get(changes.size() - 1).position());
+        record.add(new Entry.FeedRead(new Span(Long.MAX_VALUE, Long.MAX_VALUE), 1, 0, page));
     }
 
     private void assertBroken(Promise... promises) {
