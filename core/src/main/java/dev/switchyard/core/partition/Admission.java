@@ -30,8 +30,7 @@ final class Admission {
     private final int partition;
     private final Partitioner partitioner;
     private final IdentityKey key;
-    private final IdentityStore applied;
-    private final RecentIdentities recent = new RecentIdentities();
+    private final IdentityStore identities;
     private final BlockWriter block;
     private final Map<Long, BlockWriter> parked = new TreeMap<>();
     private int parkedBytes;
@@ -45,15 +44,17 @@ final class Admission {
     private int[] blockEnds = new int[256];
     private long[] timesNanos = new long[256];
     private boolean[] valid = new boolean[256];
+    private boolean[] inTime = new boolean[256];
     private boolean[] remembered = new boolean[256];
 
-    Admission(Settings settings, int partition, IdentityKey key, IdentityStore applied) {
+    Admission(Settings settings, int partition, IdentityKey key, IdentityStore identities) {
         this.settings = settings;
         this.partition = partition;
         this.key = key;
-        this.applied = applied;
+        this.identities = identities;
         partitioner = new Partitioner(settings.partitions(), settings.spread());
         block = new BlockWriter(key);
+        identities.dropClaims(); // The barrier has voided every batch that an earlier leader left unapplied.
     }
 
     /**
@@ -73,9 +74,10 @@ final class Admission {
             throw e;
         }
         number(run, count, blockStart);
-        applied.find(fingerprints, remembered);
         long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
-        byte[] codes = decide(count, logTimeS, realTimeMs, canPark ? Long.MAX_VALUE : unopened, draft);
+        byte[] codes = judgeTimes(count, logTimeS, realTimeMs, canPark ? Long.MAX_VALUE : unopened);
+        identities.findOrClaim(fingerprints, inTime, remembered);
+        acceptNew(codes, draft);
         keepAccepted(run, codes, blockStart, unopened);
         return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes);
     }
@@ -126,26 +128,21 @@ final class Admission {
         blockEnds = Arrays.copyOf(blockEnds, size);
         timesNanos = Arrays.copyOf(timesNanos, size);
         valid = Arrays.copyOf(valid, size);
+        inTime = new boolean[size];
         remembered = new boolean[size];
     }
 
-    private byte[] decide(int count, long logTimeS, long realTimeMs, long noRoomFromNanos, Draft draft) {
+    /** The verdicts as they would be if no event were a duplicate. */
+    private byte[] judgeTimes(int count, long logTimeS, long realTimeMs, long noRoomFromNanos) {
         long earliest = EventFormat.nanos(logTimeS - settings.latenessS(), 0);
         long latest = EventFormat.nanos(logTimeS + settings.maxFutureS(), 0);
         long latestByRealTime = realTimeMs * 1_000_000 + EventFormat.nanos(settings.maxFutureS(), 0);
         byte[] codes = new byte[count];
         for (int i = 0; i < count; i++) {
-            if (i % PREFETCH == 0) {
-                recent.prefetch(fingerprints, i, Math.min(count, i + PREFETCH));
-            }
             long time = timesNanos[i];
-            long high = fingerprints.high(i);
-            long low = fingerprints.low(i);
             Verdict verdict;
             if (!valid[i]) {
                 verdict = Verdict.INVALID;
-            } else if (remembered[i] || recent.contains(high, low)) {
-                verdict = Verdict.DUPLICATE;
             } else if (time < earliest) {
                 verdict = Verdict.TOO_LATE;
             } else if (time > latest) {
@@ -154,13 +151,22 @@ final class Admission {
                 verdict = Verdict.UNKNOWN;
             } else {
                 verdict = Verdict.ACCEPTED;
-                latestNanos = Math.max(latestNanos, time);
-                recent.add(high, low, draft.number);
-                draft.fingerprints.add(high, low);
             }
             codes[i] = verdict.code();
+            inTime[i] = verdict == Verdict.ACCEPTED;
         }
         return codes;
+    }
+
+    private void acceptNew(byte[] codes, Draft draft) {
+        for (int i = 0; i < codes.length; i++) {
+            if (remembered[i] && valid[i]) {
+                codes[i] = Verdict.DUPLICATE.code();
+            } else if (inTime[i]) {
+                latestNanos = Math.max(latestNanos, timesNanos[i]);
+                draft.fingerprints.add(fingerprints.high(i), fingerprints.low(i));
+            }
+        }
     }
 
     /** Closes the gaps that the other events leave in the block, and parks those whose window has not opened. */
@@ -210,9 +216,5 @@ final class Admission {
         latestNanos = 0;
         return new PartitionEntry.Batch(barrier, number, latestS, trimS, advance, waiting, block.take(checkpoint))
                 .encode();
-    }
-
-    void applied(long batch) {
-        recent.applied(batch);
     }
 }

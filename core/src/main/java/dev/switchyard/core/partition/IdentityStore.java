@@ -2,18 +2,27 @@ package dev.switchyard.core.partition;
 
 /**
  * The identities that one replica of a partition remembers, in generations that each cover a range of log indexes.
- * It holds only what is committed, so whatever survives a restart is right. It compares at least 96 bits before it
+ * It stores only what is committed, so whatever survives a restart is right. It compares at least 96 bits before it
  * says yes. One thread uses it.
  */
 public interface IdentityStore {
     /** Whether that entry's identities are already held or forgotten, so that a replay can skip them. */
     boolean covers(long index);
 
-    /** Adds to the open generation. The argument may be reused afterwards. */
+    /**
+     * Adds to the open generation. If these are not the oldest claims, in their order, then another leader wrote them,
+     * and all claims are dropped. The argument may be reused afterwards.
+     */
     void add(Fingerprints identities);
 
-    /** Sets {@code found[i]} for each of the identities, to true or false. */
-    void find(Fingerprints identities, boolean[] found);
+    /**
+     * Takes the identities in order, and sets {@code found[i]} to whether each is remembered or claimed. One that is not
+     * found, and is {@code wanted}, is claimed: the leader has accepted it, and will {@link #add} it once it is applied.
+     */
+    void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found);
+
+    /** Forgets the claims that were never added. */
+    void dropClaims();
 
     /**
      * Closes the open generation, which covers the entries after the previous one's up to this index. It is called

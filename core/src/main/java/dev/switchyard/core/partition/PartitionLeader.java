@@ -180,7 +180,6 @@ public final class PartitionLeader {
                 Draft done = inFlight.remove();
                 inFlightBytes -= done.bytes;
                 recycle(done.fingerprints);
-                admission.applied(done.number);
                 done.confirm();
             } else {
                 startOver();

@@ -34,6 +34,7 @@ class AdmissionTest {
     /** Forgets nothing. */
     private static final class Remembered implements IdentityStore {
         final Set<String> all = new HashSet<>();
+        private final Set<String> claims = new HashSet<>();
 
         @Override
         public boolean covers(long index) {
@@ -46,9 +47,17 @@ class AdmissionTest {
         }
 
         @Override
-        public void find(Fingerprints identities, boolean[] found) {
+        public void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {
             List<String> listed = RandomEvents.listed(identities);
-            IntStream.range(0, listed.size()).forEach(i -> found[i] = all.contains(listed.get(i)));
+            for (int i = 0; i < listed.size(); i++) {
+                String identity = listed.get(i);
+                found[i] = all.contains(identity) || (wanted[i] ? !claims.add(identity) : claims.contains(identity));
+            }
+        }
+
+        @Override
+        public void dropClaims() {
+            claims.clear();
         }
 
         @Override

@@ -4,6 +4,7 @@ import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityStore;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -14,6 +15,7 @@ public final class MemoryIdentities implements IdentityStore {
     private record Generation(long lastIndex, long keepThrough, Set<Print> prints) {}
 
     private final List<Generation> closed = new ArrayList<>();
+    private final Set<Print> claims = new LinkedHashSet<>();
     private Set<Print> open = new HashSet<>();
     private long coveredIndex = -1;
 
@@ -33,16 +35,32 @@ public final class MemoryIdentities implements IdentityStore {
     @Override
     public void add(Fingerprints identities) {
         for (int i = 0; i < identities.size(); i++) {
-            open.add(new Print(identities.high(i), identities.low(i)));
+            Print print = new Print(identities.high(i), identities.low(i));
+            if (!claims.isEmpty() && claims.iterator().next().equals(print)) {
+                claims.remove(print);
+            } else {
+                claims.clear();
+            }
+            open.add(print);
         }
     }
 
     @Override
-    public void find(Fingerprints identities, boolean[] found) {
+    public void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {
         for (int i = 0; i < identities.size(); i++) {
             Print print = new Print(identities.high(i), identities.low(i));
-            found[i] = open.contains(print) || closed.stream().anyMatch(each -> each.prints.contains(print));
+            found[i] = claims.contains(print)
+                    || open.contains(print)
+                    || closed.stream().anyMatch(each -> each.prints.contains(print));
+            if (wanted[i] && !found[i]) {
+                claims.add(print);
+            }
         }
+    }
+
+    @Override
+    public void dropClaims() {
+        claims.clear();
     }
 
     @Override

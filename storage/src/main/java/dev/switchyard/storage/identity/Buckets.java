@@ -2,8 +2,6 @@ package dev.switchyard.storage.identity;
 
 import static org.agrona.UnsafeAccess.UNSAFE;
 
-import dev.switchyard.core.partition.Fingerprints;
-
 /**
  * A fixed array of cache lines outside the heap, each a ring of 15 (tag, stamp) pairs. Stamps only rise, and those
  * below a floor have expired, so an insert overwrites the ring's oldest pair and nothing is ever deleted.
@@ -15,8 +13,7 @@ import dev.switchyard.core.partition.Fingerprints;
  * stamps:15x2  the stamp of the last pair passed on:2
  * </pre>
  *
- * Nearly all the cost is the cache miss. So a batch first loads all its lines, which the processor overlaps, and the
- * loops use arithmetic where a branch would often be mispredicted.
+ * A line is named by its address. The methods use arithmetic where a branch would often be mispredicted.
  */
 final class Buckets implements AutoCloseable {
     static final int BYTES = 64;
@@ -28,26 +25,19 @@ final class Buckets implements AutoCloseable {
     private static final int PASSED_STAMP = STAMPS + 2 * SLOTS;
     private static final int CURSOR_MASK = 0xF;
     private static final long LANES = 0x0001_0001_0001_0001L;
-    private static final int BATCH = 256;
-
-    interface Matches {
-        void accept(int identity, int stamp);
-    }
 
     private final long allocation;
     private final long start;
     private final long count;
-    private final long[] lines = new long[BATCH];
-    /** For each line, the tag in the low 16 bits, under the position in the batch. */
-    private final int[] keys = new int[BATCH];
+    /** The sequence number that stamp 0, which marks a slot never used, stands for. */
+    private final long origin;
 
+    private int floor = 1;
     private int longestProbe;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
-    private int touched;
-
-    Buckets(long atLeast) {
+    Buckets(long atLeast, long firstSequence) {
         count = Math.max(atLeast, 8) | 1; // Odd, so that steps of a power of two reach every bucket.
+        origin = firstSequence - 1;
         allocation = UNSAFE.allocateMemory((count + 1) * BYTES);
         start = (allocation + BYTES - 1) & -BYTES;
         for (long at = 0; at < count * BYTES; at += 1 << 20) {
@@ -59,88 +49,93 @@ final class Buckets implements AutoCloseable {
         return count;
     }
 
-    /** Takes fingerprints as a segment stores them. The caller must leave some slots free. */
-    void insert(byte[] bytes, int from, int entries, int stamp, int floor) {
-        for (int done = 0; done < entries; done += BATCH) {
-            int pending = Math.min(BATCH, entries - done);
+    /** It fits only up to {@link #MAX_STAMP}. */
+    long stamp(long sequence) {
+        return sequence - origin;
+    }
+
+    void forgetThrough(long sequence) {
+        floor = (int) stamp(sequence) + 1;
+    }
+
+    /** No pair is further than this many lines along its way. */
+    int longestProbe() {
+        return longestProbe;
+    }
+
+    /** The caller must leave some slots free. */
+    void insert(Slice slice, long sequence, Lines batch) {
+        int stamp = (int) stamp(sequence);
+        for (int done = 0; done < slice.size(); done += Lines.MAX) {
+            int pending = Math.min(Lines.MAX, slice.size() - done);
             for (int i = 0; i < pending; i++) {
-                prepare(i, SegmentFormat.high(bytes, from + (done + i) * SegmentFormat.ENTRY_BYTES));
+                long high = slice.high(done + i);
+                batch.set(i, home(high), (char) high);
             }
             for (int probe = 1; pending > 0; probe++) {
-                touch(pending);
-                pending = passOn(place(pending, stamp, floor), stamp, floor);
+                batch.load(pending);
+                pending = place(batch, pending, stamp);
+                passOn(batch, pending, stamp);
                 longestProbe = Math.max(longestProbe, probe);
             }
         }
     }
 
     /** Returns how many found no room, and moves them to the front of the batch. */
-    private int place(int pending, int stamp, int floor) {
+    private int place(Lines batch, int pending, int stamp) {
+        int lowest = floor;
         int left = 0;
         for (int i = 0; i < pending; i++) {
-            long line = lines[i];
-            int key = keys[i];
+            long line = batch.line(i);
+            int tag = batch.key(i);
             int state = UNSAFE.getChar(line + STATE);
             int cursor = state & CURSOR_MASK;
             long slot = line + 2L * cursor;
             int oldStamp = UNSAFE.getChar(slot + STAMPS);
-            int free = (oldStamp - floor) >> 31;
+            int free = (oldStamp - lowest) >> 31;
             int step = 1 - (SLOTS & ((SLOTS - 2 - cursor) >> 31));
-            UNSAFE.putChar(slot, (char) choose(free, key, UNSAFE.getChar(slot)));
+            UNSAFE.putChar(slot, (char) choose(free, tag, UNSAFE.getChar(slot)));
             UNSAFE.putChar(slot + STAMPS, (char) choose(free, stamp, oldStamp));
             UNSAFE.putChar(line + STATE, (char) (state + (step & free)));
-            lines[left] = line;
-            keys[left] = key;
+            batch.set(left, line, tag);
             left += 1 + free;
         }
         return left;
     }
 
-    private int passOn(int pending, int stamp, int floor) {
+    private void passOn(Lines batch, int pending, int stamp) {
         for (int i = 0; i < pending; i++) {
-            long line = lines[i];
+            long line = batch.line(i);
+            char tag = (char) batch.key(i);
             int stale = (UNSAFE.getChar(line + PASSED_STAMP) - floor) >> 31;
             int state = UNSAFE.getChar(line + STATE) & (~stale | CURSOR_MASK);
-            UNSAFE.putChar(line + STATE, (char) (state | (1 << filterBit(keys[i]))));
+            UNSAFE.putChar(line + STATE, (char) (state | (1 << filterBit(tag))));
             UNSAFE.putChar(line + PASSED_STAMP, (char) stamp);
-        }
-        advance(pending);
-        return pending;
-    }
-
-    /** Reports every unexpired pair with the tag of one of the identities. */
-    void find(Fingerprints identities, int floor, Matches matches) {
-        for (int from = 0; from < identities.size(); from += BATCH) {
-            int pending = Math.min(BATCH, identities.size() - from);
-            for (int i = 0; i < pending; i++) {
-                prepare(i, identities.high(from + i));
-            }
-            for (int probe = 0; probe < longestProbe && pending > 0; probe++) {
-                touch(pending);
-                pending = search(pending, from, floor, matches);
-                advance(pending);
-            }
+            batch.set(i, next(line, tag), tag);
         }
     }
 
-    /** Returns how many may have been passed on, and moves them to the front of the batch. */
-    private int search(int pending, int from, int floor, Matches matches) {
-        int left = 0;
-        for (int i = 0; i < pending; i++) {
-            long line = lines[i];
-            int key = keys[i];
-            if (mayHold(line, (char) key)) {
-                report(line, (char) key, from + (key >>> Character.SIZE), floor, matches);
-            }
-            int passed = (floor - 1 - UNSAFE.getChar(line + PASSED_STAMP)) >>> 31;
-            lines[left] = line;
-            keys[left] = key;
-            left += passed & (UNSAFE.getChar(line + STATE) >>> filterBit(key));
-        }
-        return left;
+    /** The bits after the shard's choose the line, as they choose a block, so a slice goes in from left to right. */
+    long home(long high) {
+        return start + (((high << Shard.BITS >>> Integer.SIZE) * count) >>> Integer.SIZE) * BYTES;
     }
 
-    private static boolean mayHold(long line, char tag) {
+    long next(long line, char tag) {
+        long next = line + (BYTES << (tag & 3));
+        return next < start + count * BYTES ? next : next - count * BYTES;
+    }
+
+    /** 1 if a pair with this tag may ever have been passed on from the line, and otherwise 0. */
+    static int hasTrace(long line, char tag) {
+        return (UNSAFE.getChar(line + STATE) >>> filterBit(tag)) & 1;
+    }
+
+    /** 1 if the last pair that was passed on from the line has not expired, and otherwise 0. */
+    int isTraceLive(long line) {
+        return (floor - 1 - UNSAFE.getChar(line + PASSED_STAMP)) >>> 31;
+    }
+
+    static boolean mayHold(long line, char tag) {
         long tags = tag * LANES;
         long zeros = zeroLanes(UNSAFE.getLong(line) ^ tags)
                 | zeroLanes(UNSAFE.getLong(line + 8) ^ tags)
@@ -154,37 +149,17 @@ final class Buckets implements AutoCloseable {
         return (word - LANES) & ~word;
     }
 
-    private static void report(long line, char tag, int identity, int floor, Matches matches) {
+    /** Reports the segment of every unexpired pair in the line with this tag. */
+    void report(long line, char tag, int identity, Candidates candidates) {
         for (long slot = line; slot < line + STATE; slot += 2) {
             if (UNSAFE.getChar(slot) == tag && UNSAFE.getChar(slot + STAMPS) >= floor) {
-                matches.accept(identity, UNSAFE.getChar(slot + STAMPS));
+                candidates.add(identity, origin + UNSAFE.getChar(slot + STAMPS));
             }
         }
     }
 
-    /** The top bits choose the bucket, as they choose a segment's block, so a segment goes in from left to right. */
-    private void prepare(int i, long high) {
-        lines[i] = start + (((high >>> Integer.SIZE) * count) >>> Integer.SIZE) * BYTES;
-        keys[i] = (i << Character.SIZE) | (char) high;
-    }
-
-    private void touch(int pending) {
-        int sum = 0;
-        for (int i = 0; i < pending; i++) {
-            sum += UNSAFE.getInt(lines[i]);
-        }
-        touched += sum;
-    }
-
-    private void advance(int pending) {
-        for (int i = 0; i < pending; i++) {
-            long next = lines[i] + (BYTES << (keys[i] & 3));
-            lines[i] = next < start + count * BYTES ? next : next - count * BYTES;
-        }
-    }
-
-    private static int filterBit(int key) {
-        return 4 + (((char) key * 12) >>> Character.SIZE);
+    private static int filterBit(char tag) {
+        return 4 + ((tag * 12) >>> Character.SIZE);
     }
 
     private static int choose(int mask, int ifSet, int ifClear) {

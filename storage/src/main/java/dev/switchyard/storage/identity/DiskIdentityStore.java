@@ -5,6 +5,7 @@ import dev.switchyard.core.partition.IdentityStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskIdentityStore.class);
     private static final int MIN_SEGMENT_ENTRIES = 1 << 15;
-    /** The open segment takes about 25 bytes an identity, so it is kept to a small share of them. */
+    /** The open segment takes about 20 bytes an identity, so it is kept to a small share of them. */
     private static final int MIN_SEGMENTS = 100;
 
     private final Path folder;
@@ -88,6 +89,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     @Override
     public void add(Fingerprints identities) {
         requireOpen();
+        index.tend();
         int from = 0;
         while (from < identities.size()) {
             long share = Math.max(MIN_SEGMENT_ENTRIES, live.entries() / MIN_SEGMENTS);
@@ -103,11 +105,17 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     }
 
     @Override
-    public void find(Fingerprints identities, boolean[] found) {
+    public void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {
         requireOpen();
-        open.find(identities, found);
+        Arrays.fill(found, 0, identities.size(), false);
         index.find(identities, candidates);
         candidates.confirm(identities, found);
+        open.findOrClaim(identities, wanted, found);
+    }
+
+    @Override
+    public void dropClaims() {
+        open.dropClaims();
     }
 
     @Override
@@ -117,35 +125,33 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             return;
         }
         closedThrough = logIndex;
-        index.generationClosed();
         if (open.count() == 0) {
             open.clear();
-            index.update(0);
-            return;
+        } else {
+            seal(new Segment.End(logIndex, keepThrough));
+            openAfterIndex = logIndex;
+            openOffset = 0;
         }
-        seal(new Segment.End(logIndex, keepThrough));
-        openAfterIndex = logIndex;
-        openOffset = 0;
+        index.generationClosed();
     }
 
     private void seal(Segment.@Nullable End end) {
         Segment segment = open.seal(folder, new Segment.Header(run, openAfterIndex, openOffset, open.count(), end));
         openOffset += segment.count();
         live.add(segment);
-        index.update(segment.count());
+        index.update();
         writer.write(segment);
     }
 
     @Override
     public void forget(long served) {
         requireOpen();
-        long before = live.entries();
         List<Segment> expired = live.removeExpired(served);
         if (!expired.isEmpty()) {
             forgottenThrough = Recovered.endIndex(expired, forgottenThrough);
             expired.forEach(candidates::release);
             writer.delete(expired, forgottenThrough);
-            index.update(before - live.entries());
+            index.update();
         }
     }
 
@@ -179,7 +185,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         return CompletableFuture.runAsync(
                 () -> {
                     for (long i = Math.max(0, checkedUntilSequence.get() - first); i < oldest.size(); i++) {
-                        oldest.get((int) i).forEachBlock((bytes, from, entries) -> {});
+                        oldest.get((int) i).verify();
                     }
                     checkedUntilSequence.accumulateAndGet(first + oldest.size(), Math::max);
                 },

@@ -4,12 +4,15 @@ import dev.switchyard.core.partition.Fingerprints;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** The newest identities, in full. They are hashed only once somebody looks one up, which a follower never does. */
+/**
+ * The newest identities in full, and after them those that the leader has claimed. They are hashed only once somebody
+ * looks one up, which a follower never does.
+ */
 final class OpenSegment {
-    private static final int POSITION_BITS = 20;
-    private static final int POSITION_MASK = (1 << POSITION_BITS) - 1;
     private static final int MIN_CAPACITY = 64;
+    private static final int MAX_PER_CHAIN = 3;
     private static final int BATCH = 256;
+    private static final long FILTER = -1L << Integer.SIZE;
 
     /** Bounds the pause in which a segment is sorted and indexed. */
     static final int MAX_ENTRIES = 1 << 18;
@@ -17,127 +20,169 @@ final class OpenSegment {
     private long[] highs = new long[MIN_CAPACITY];
     private int[] lows = new int[MIN_CAPACITY];
     private int count;
-    /** The first position in each chain, plus 1, under a 12-bit filter of the chain's hashes. */
-    private int[] heads = new int[MIN_CAPACITY];
-    /** For each entry, the head that it displaced. */
+    /** Where the claims end. */
+    private int end;
+    /** A 32-bit filter of each chain's hashes, over its first position plus 1. */
+    private long[] heads = new long[MIN_CAPACITY];
+    /** For each entry, the next position in its chain plus 1. */
     private int[] next = new int[0];
 
     private int hashed;
-    private final int[] likely = new int[BATCH];
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
+    private long touched;
+
+    /** Without the claims. */
     int count() {
         return count;
     }
 
     long memoryBytes() {
         return (long) highs.length * SegmentFormat.ENTRY_BYTES
-                + ((long) heads.length + next.length + likely.length) * Integer.BYTES;
+                + (long) heads.length * Long.BYTES
+                + (long) next.length * Integer.BYTES;
     }
 
+    /** A leader adds what it has claimed, in that order, so all is in place already. */
     void add(Fingerprints identities, int from, int length) {
-        if (count + length > highs.length) {
-            int capacity = Math.min(MAX_ENTRIES, count + length + count / 4);
-            highs = Arrays.copyOf(highs, capacity);
-            lows = Arrays.copyOf(lows, capacity);
-        }
-        for (int i = 0; i < length; i++) {
-            highs[count + i] = identities.high(from + i);
-            lows[count + i] = (int) identities.low(from + i);
+        if (!areNextClaims(identities, from, length)) {
+            dropClaims();
+            reserve(length);
+            for (int i = 0; i < length; i++) {
+                highs[count + i] = identities.high(from + i);
+                lows[count + i] = (int) identities.low(from + i);
+            }
+            end += length;
         }
         count += length;
     }
 
-    void find(Fingerprints identities, boolean[] found) {
-        hashNewEntries();
-        Arrays.fill(found, 0, identities.size(), false);
+    private boolean areNextClaims(Fingerprints identities, int from, int length) {
+        if (length > end - count) {
+            return false;
+        }
+        long difference = 0;
+        for (int i = 0; i < length; i++) {
+            difference |= highs[count + i] ^ identities.high(from + i);
+            difference |= lows[count + i] ^ (int) identities.low(from + i);
+        }
+        return difference == 0;
+    }
+
+    void dropClaims() {
+        if (end > count) {
+            end = count;
+            unhash();
+        }
+    }
+
+    private void reserve(int more) {
+        if (end + more > highs.length) {
+            highs = Arrays.copyOf(highs, end + more + end / 8);
+            lows = Arrays.copyOf(lows, highs.length);
+        }
+    }
+
+    /** In order: marks those that it holds as found, and claims each wanted one that is still not found. */
+    void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {
+        reserve(identities.size());
+        hashAll(end + identities.size());
         for (int from = 0; from < identities.size(); from += BATCH) {
-            int passed = filter(identities, from, Math.min(identities.size(), from + BATCH));
-            for (int m = 0; m < passed; m++) {
-                found[likely[m]] = contains(identities.high(likely[m]), (int) identities.low(likely[m]));
+            int until = Math.min(identities.size(), from + BATCH);
+            long sum = 0;
+            for (int i = from; i < until; i++) {
+                sum += heads[chain(identities.high(i))];
+            }
+            touched = sum;
+            findOrClaim(identities, from, until, wanted, found);
+        }
+        hashed = end;
+    }
+
+    private void findOrClaim(Fingerprints identities, int from, int until, boolean[] wanted, boolean[] found) {
+        for (int i = from; i < until; i++) {
+            long high = identities.high(i);
+            int low = (int) identities.low(i);
+            if (found[i] || contains(high, low)) {
+                found[i] = true;
+            } else if (wanted[i]) {
+                highs[end] = high;
+                lows[end] = low;
+                link(end++);
             }
         }
     }
 
-    /** Has no branch that depends on a load, so that the loads overlap. */
-    private int filter(Fingerprints identities, int from, int until) {
-        for (int i = from; i < until; i++) {
-            likely[i - from] = heads[chain(identities.high(i))];
-        }
-        int passed = 0;
-        for (int i = from; i < until; i++) {
-            int missing = filterBits(identities.high(i)) & ~likely[i - from];
-            likely[passed] = i;
-            passed += ((missing >>> 1) - 1) >>> 31;
-        }
-        return passed;
-    }
-
     private boolean contains(long high, int low) {
-        int bits = filterBits(high);
-        for (int link = heads[chain(high)]; (link & bits) == bits; link = next[(link & POSITION_MASK) - 1]) {
-            int position = (link & POSITION_MASK) - 1;
-            if (highs[position] == high && lows[position] == low) {
+        long head = heads[chain(high)];
+        if ((filterBits(high) & ~head) != 0) {
+            return false;
+        }
+        for (int link = (int) head; link != 0; link = next[link - 1]) {
+            if (highs[link - 1] == high && lows[link - 1] == low) {
                 return true;
             }
         }
         return false;
     }
 
-    private void hashNewEntries() {
-        if (next.length < count) {
+    private void hashAll(int capacity) {
+        if (next.length < capacity) {
             next = Arrays.copyOf(next, highs.length);
         }
-        if (heads.length < count) {
-            heads = new int[2 * Integer.highestOneBit(count)];
+        if (heads.length * MAX_PER_CHAIN < capacity) {
+            heads = new long[2 * Integer.highestOneBit(capacity / MAX_PER_CHAIN)];
             hashed = 0;
         }
-        while (hashed < count) {
-            link(hashed, Math.min(count, hashed + BATCH));
+        for (int position = hashed; position < end; position++) {
+            link(position);
         }
     }
 
-    private void link(int from, int until) {
-        for (int i = from; i < until; i++) {
-            next[i] = heads[chain(highs[i])]; // Only to load the lines, in a loop short enough that the loads overlap.
-        }
-        for (int i = from; i < until; i++) {
-            int chain = chain(highs[i]);
-            next[i] = heads[chain];
-            heads[chain] = (next[i] & ~POSITION_MASK) | filterBits(highs[i]) | (i + 1);
-        }
-        hashed = until;
+    private void link(int position) {
+        long high = highs[position];
+        long head = heads[chain(high)];
+        next[position] = (int) head;
+        heads[chain(high)] = (head & FILTER) | filterBits(high) | (position + 1);
     }
 
     private int chain(long high) {
         return (int) (high >>> Integer.SIZE) & (heads.length - 1);
     }
 
-    /** Three of the top 12. */
-    private static int filterBits(long high) {
+    /** Up to four of the top 32. A shift takes only the low 5 bits of its distance. */
+    private static long filterBits(long high) {
         int bits = (int) high;
-        return ((1 << (bits & 3)) | (16 << ((bits >>> 2) & 3)) | (256 << ((bits >>> 4) & 3))) << POSITION_BITS;
+        return (long) ((1 << bits) | (1 << (bits >>> 5)) | (1 << (bits >>> 10)) | (1 << (bits >>> 15))) << Integer.SIZE;
     }
 
-    /** Moves the entries into a segment that is not yet on disk. */
+    /** Moves the entries, but not the claims, into a segment that is not yet on disk. */
     Segment seal(Path folder, Segment.Header header) {
         Segment segment = SegmentFormat.encode(folder, header, highs, lows);
         clear();
         return segment;
     }
 
-    /** Keeps its arrays unless they were mostly unused. */
+    /** Keeps the claims, and its arrays unless they were mostly unused. */
     void clear() {
-        if (highs.length > 2 * count + MIN_CAPACITY) {
-            highs = new long[count + MIN_CAPACITY];
-            lows = new int[count + MIN_CAPACITY];
+        int claims = end - count;
+        System.arraycopy(highs, count, highs, 0, claims);
+        System.arraycopy(lows, count, lows, 0, claims);
+        if (highs.length > 4 * end + MIN_CAPACITY) {
+            highs = Arrays.copyOf(highs, end + MIN_CAPACITY);
+            lows = Arrays.copyOf(lows, highs.length);
         }
         if (heads.length > 4 * hashed + MIN_CAPACITY) {
-            heads = new int[MIN_CAPACITY];
+            heads = new long[MIN_CAPACITY];
             next = new int[0];
-        } else {
-            Arrays.fill(heads, 0);
         }
+        unhash();
         count = 0;
+        end = claims;
+    }
+
+    private void unhash() {
+        Arrays.fill(heads, 0);
         hashed = 0;
     }
 }

@@ -119,43 +119,57 @@ final class Segment {
         return false;
     }
 
-    /** Gives checked blocks in hash order, on any thread. It may stop early if the segment is forgotten meanwhile. */
-    void forEachBlock(Blocks blocks) {
+    /** Reads the whole file back, and throws if it is damaged. */
+    void verify() {
+        forEachBlock(0, -1, new byte[0], (bytes, from, entries) -> {});
+    }
+
+    /**
+     * Gives the checked blocks for a range of fingerprints, in hash order, on any thread. It may stop early if the
+     * segment is forgotten meanwhile.
+     *
+     * @return the buffer or a larger one, for the next call
+     */
+    byte[] forEachBlock(long firstHigh, long lastHigh, byte[] buffer, Blocks blocks) {
+        int first = SegmentFormat.block(firstHigh, positions.length - 1);
+        int end = SegmentFormat.block(lastHigh, positions.length - 1) + 1;
         byte[] unwritten = image;
         if (unwritten != null) {
-            for (int block = 0; block < positions.length - 1; block++) {
+            for (int block = first; block < end; block++) {
                 blocks.accept(unwritten, positions[block], entries(block));
             }
-            return;
+            return buffer;
         }
         try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-            readBlocks(input, blocks);
+            return readBlocks(input, first, end, buffer, blocks);
         } catch (IOException e) {
             if (!forgotten) {
                 throw new DamagedFileException(file, e);
             }
+            return buffer;
         }
     }
 
-    private void readBlocks(RandomAccessFile input, Blocks blocks) throws IOException {
-        input.seek(positions[0]);
-        byte[] bytes = new byte[0];
-        int last = positions.length - 1;
-        int block = 0;
-        while (block < last) {
+    private byte[] readBlocks(RandomAccessFile input, int first, int end, byte[] buffer, Blocks blocks)
+            throws IOException {
+        input.seek(positions[first]);
+        byte[] bytes = buffer;
+        int block = first;
+        while (block < end) {
             int start = positions[block];
             int until = block + 1;
-            while (until < last && positions[until + 1] - start <= CHUNK_BYTES) {
+            while (until < end && positions[until + 1] - start <= CHUNK_BYTES) {
                 until++;
             }
             int length = positions[until] - start;
-            bytes = bytes.length < length ? new byte[length] : bytes;
+            bytes = bytes.length < length ? new byte[length + length / 8] : bytes;
             input.readFully(bytes, 0, length);
             for (; block < until; block++) {
                 SegmentFormat.check(bytes, positions[block] - start, positions[block + 1] - start, block);
                 blocks.accept(bytes, positions[block] - start, entries(block));
             }
         }
+        return bytes;
     }
 
     private int entries(int block) {

@@ -1,122 +1,147 @@
 package dev.switchyard.storage.identity;
 
 import dev.switchyard.core.partition.Fingerprints;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which live segments may hold a fingerprint. It never leaves one out, and each table names a wrong one for about
- * one look-up in five thousand.
+ * Says which live segments may hold a fingerprint. It never leaves one out, and each table that is searched names a
+ * wrong one for about one look-up in five thousand.
  *
- * <p>Tables cannot be resized. While the store grows, it adds tables. When there are too many, or its size has settled
- * and they fit badly, it builds a single one from the files in the background.
+ * <p>A shard whose tables are too many or fit badly is built again from the files, in the background. One shard is built
+ * at a time, so that the second copy takes little memory.
  */
 final class TagIndex implements AutoCloseable {
-    private static final int MAX_SEARCHED_TABLES = 3;
-    /** A follower looks nothing up, so its tables cost it nothing until it leads. */
-    private static final int MAX_TABLES = 6;
-    /** Ten minutes, at the usual flush interval. */
-    private static final int GENERATIONS_BETWEEN_SHRINKS = 40;
+    /** How long a store counts as a leader's after a look-up. */
+    private static final int SEARCHED_FOR_GENERATIONS = 2;
 
-    /** Not worth a rebuild to save. */
-    private static final long NEGLIGIBLE_ENTRIES = 4096;
+    private record Rebuild(int shard, long bytes, CompletableFuture<Shard> result) {}
 
     private final LiveSegments live;
     private final Executor background;
-    private final Trend trend;
-    private TagTables current;
-    private @Nullable CompletableFuture<TagTables> replacement;
-    private @Nullable CompletableFuture<TagTable> spare;
-    private int generationsSinceShrink;
-    private boolean searched;
+    private final Shard[] shards = new Shard[Shard.COUNT];
+    private final Slice slice = new Slice();
+    private final Lines batch = new Lines();
+    private List<Layer> layers = List.of();
+    private long tableBytes;
+    private @Nullable Rebuild rebuild;
+    private int lastRebuilt;
+    /** The size peaks as a generation closes, before an old one expires. */
+    private long entriesAtLastClose;
+
+    /** The next segment when the tables were last well filled. */
+    private long fittedAtSequence;
+
+    private int searchedFor;
     private volatile boolean closed;
 
     TagIndex(LiveSegments live, Executor background) {
         this.live = live;
         this.background = background;
-        trend = new Trend(live.entries());
-        current = TagTables.of(live.all(), live.firstSequence(), live.entries(), () -> false);
+        buildAll(live.all());
+        noteTables();
+    }
+
+    /** On every core, since the replica is of no use until it is done. */
+    private void buildAll(List<Segment> segments) {
+        Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
+        IntStream.range(0, Shard.COUNT).parallel().forEach(shard -> {
+            try {
+                shards[shard] =
+                        Shard.build(shard, segments, live.firstSequence(), live.entries(), () -> !failures.isEmpty());
+            } catch (RuntimeException e) {
+                failures.add(e);
+                shards[shard] = Shard.build(shard, List.of(), 0, 0, () -> true);
+            }
+        });
+        if (!failures.isEmpty()) {
+            close();
+            throw failures.remove();
+        }
     }
 
     void find(Fingerprints identities, Candidates candidates) {
-        searched = true;
-        current.find(identities, candidates);
+        searchedFor = SEARCHED_FOR_GENERATIONS;
+        for (Layer layer : layers) {
+            layer.find(identities, batch, candidates);
+        }
     }
 
+    /** With the table that is being built. */
     long memoryBytes() {
-        return current.memoryBytes();
+        return tableBytes + (rebuild == null ? 0 : rebuild.bytes());
     }
 
-    /** Follows the live segments, after this many entries were added to them or forgotten. */
-    void update(long changes) {
-        if (spare != null && spare.isDone()) {
-            current.include(spare.join());
-            spare = null;
+    /** Follows the live segments, after some were added or forgotten. */
+    void update() {
+        for (Shard shard : shards) {
+            shard.follow(live, slice, batch);
         }
-        current.follow(live, Integer.MAX_VALUE);
-        // Two segments a call: faster than they come, with no long pause.
-        if (replacement != null && replacement.isDone() && replacement.join().follow(live, 2)) {
-            background.execute(current::close); // Unmapping a gigabyte takes a tenth of a second.
-            current = replacement.join();
-            replacement = null;
-        }
-        trend.note(changes, live.entries());
-        if (replacement == null && spare == null) {
-            plan();
-        }
+        noteTables();
+        tend();
     }
 
     void generationClosed() {
-        generationsSinceShrink++;
+        entriesAtLastClose = live.entries();
+        searchedFor = Math.max(0, searchedFor - 1);
     }
 
-    private void plan() {
-        long entries = live.entries();
-        boolean settled = trend.measure(entries) && trend.isSettled();
-        long step = trend.step(entries);
-        boolean nearlyFull = current.room() < step / 16;
-        int extraTables = current.count() - 1 - live.count() / Buckets.MAX_STAMP;
-        if (settled && shouldShrink(trend.peak())) {
-            generationsSinceShrink = 0;
-            rebuild(trend.peak());
-        } else if (extraTables + (nearlyFull ? 1 : 0) >= (searched ? MAX_SEARCHED_TABLES : MAX_TABLES)) {
-            rebuild(nearlyFull ? entries + step : current.plannedEntries());
-        } else if (settled && searched && extraTables > 0) {
-            rebuild(current.plannedEntries());
-        } else if (nearlyFull && entries > NEGLIGIBLE_ENTRIES) {
-            long first = live.nextSequence();
-            spare = CompletableFuture.supplyAsync(() -> new TagTable(step, first), background);
+    /** Takes in a shard that has been rebuilt, and starts on the next. Call it often. */
+    void tend() {
+        if (rebuild != null && rebuild.result().isDone()) {
+            Shard built = rebuild.result().join();
+            built.follow(live, slice, batch);
+            background.execute(shards[rebuild.shard()]::close);
+            shards[rebuild.shard()] = built;
+            rebuild = null;
+            noteTables();
+        }
+        // A size that swings, or a load that wanders, is given time to use the room again.
+        boolean shrink = live.nextSequence() - fittedAtSequence > 1 + live.count() / 2;
+        for (int i = 1; i <= Shard.COUNT && rebuild == null; i++) {
+            int shard = (lastRebuilt + i) % Shard.COUNT;
+            if (shards[shard].needsRebuild(live, searchedFor > 0) || (shrink && shards[shard].excess(peak()) > 0)) {
+                startRebuild(shard);
+            }
         }
     }
 
-    /** A load that wanders would otherwise have every identity indexed twice or more. */
-    private boolean shouldShrink(long peak) {
-        return isWasteful(generationsSinceShrink >= GENERATIONS_BETWEEN_SHRINKS ? peak : 2 * peak);
-    }
-
-    private boolean isWasteful(long entries) {
-        return current.plannedEntries() > entries + entries / 18 + NEGLIGIBLE_ENTRIES;
-    }
-
-    private void rebuild(long plannedEntries) {
-        searched = false;
+    private void startRebuild(int shard) {
         List<Segment> segments = live.all();
         long first = live.firstSequence();
-        replacement = CompletableFuture.supplyAsync(
-                () -> TagTables.of(segments, first, plannedEntries, () -> closed), background);
+        long entries = peak();
+        lastRebuilt = shard;
+        rebuild = new Rebuild(
+                shard,
+                shards[shard].memoryBytes(),
+                CompletableFuture.supplyAsync(
+                        () -> Shard.build(shard, segments, first, entries, () -> closed), background));
+    }
+
+    private long peak() {
+        return Math.max(live.entries(), Math.min(entriesAtLastClose, 2 * live.entries()));
+    }
+
+    private void noteTables() {
+        layers = Layer.of(shards);
+        tableBytes = Arrays.stream(shards).mapToLong(Shard::memoryBytes).sum();
+        if (Arrays.stream(shards).mapToLong(shard -> shard.excess(peak())).sum() <= 0) {
+            fittedAtSequence = live.nextSequence();
+        }
     }
 
     @Override
     public void close() {
         closed = true;
-        current.close();
-        if (replacement != null) {
-            replacement.thenAccept(TagTables::close);
-        }
-        if (spare != null) {
-            spare.thenAccept(TagTable::close);
+        Arrays.stream(shards).forEach(Shard::close);
+        if (rebuild != null) {
+            rebuild.result().thenAccept(Shard::close);
         }
     }
 }

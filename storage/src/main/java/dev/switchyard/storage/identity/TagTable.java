@@ -1,64 +1,60 @@
 package dev.switchyard.storage.identity;
 
-import dev.switchyard.core.partition.Fingerprints;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** The tags of some whole segments, in a table of fixed size. A tag's stamp names its segment. */
+/** The tags of some whole slices, in a table of fixed size. A tag's stamp names its segment. */
 final class TagTable implements AutoCloseable {
     /** Of a bucket's 15 slots. Any fuller, and many inserts and look-ups need a second cache line. */
-    private static final int PLANNED_PER_BUCKET = 12;
-
     private static final int MAX_PER_BUCKET = 13;
 
-    private record Held(int stamp, int entries) {}
+    private record Held(long sequence, int entries) {}
 
     private final Buckets buckets;
     private final Deque<Held> held = new ArrayDeque<>();
-    /** The sequence number that stamp 0, which marks a slot never used, stands for. */
-    private final long origin;
-
-    private int floor = 1;
     private long entries;
 
-    TagTable(long plannedEntries, long firstSequence) {
-        buckets = new Buckets(plannedEntries / PLANNED_PER_BUCKET + 1);
-        origin = firstSequence - 1;
+    TagTable(long capacity, long firstSequence) {
+        buckets = new Buckets(capacity / MAX_PER_BUCKET + 1, firstSequence);
     }
 
-    /** How many more entries it can take from this segment on. Stamps never wrap, so each table retires in the end. */
-    long room(long sequence) {
-        return sequence - origin > Buckets.MAX_STAMP ? 0 : buckets.count() * MAX_PER_BUCKET - entries;
+    Buckets buckets() {
+        return buckets;
     }
 
-    boolean isEmpty() {
-        return held.isEmpty();
+    long capacity() {
+        return buckets.count() * MAX_PER_BUCKET;
     }
 
-    long plannedEntries() {
-        return buckets.count() * PLANNED_PER_BUCKET;
+    long entries() {
+        return entries;
+    }
+
+    /** Stamps never wrap, so each table retires in the end. */
+    boolean canTake(Slice slice, long sequence) {
+        return buckets.stamp(sequence) <= Buckets.MAX_STAMP && entries + slice.size() <= capacity();
+    }
+
+    /** Whether half its stamps have gone on segments before this one. */
+    boolean isWorn(long firstSequence) {
+        return buckets.stamp(firstSequence) > Buckets.MAX_STAMP / 2;
     }
 
     long memoryBytes() {
         return buckets.count() * Buckets.BYTES;
     }
 
-    void add(Segment segment, long sequence) {
-        int stamp = (int) (sequence - origin);
-        segment.forEachBlock((bytes, from, count) -> buckets.insert(bytes, from, count, stamp, floor));
-        held.add(new Held(stamp, segment.count()));
-        entries += segment.count();
+    void add(Slice slice, long sequence, Lines batch) {
+        buckets.insert(slice, sequence, batch);
+        held.add(new Held(sequence, slice.size()));
+        entries += slice.size();
     }
 
     void forgetBefore(long sequence) {
-        while (!held.isEmpty() && origin + held.peek().stamp() < sequence) {
-            floor = held.peek().stamp() + 1;
+        while (!held.isEmpty() && held.peek().sequence() < sequence) {
+            buckets.forgetThrough(held.peek().sequence());
             entries -= held.remove().entries();
         }
-    }
-
-    void find(Fingerprints identities, Candidates candidates) {
-        buckets.find(identities, floor, (identity, stamp) -> candidates.add(identity, origin + stamp));
     }
 
     @Override

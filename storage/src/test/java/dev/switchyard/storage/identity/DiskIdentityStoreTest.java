@@ -8,6 +8,7 @@ import dev.switchyard.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -112,7 +113,8 @@ class DiskIdentityStoreTest {
                 Segment.Header header =
                         new Segment.Header(0, generation, 0, 1, new Segment.End(generation, generation + 20));
                 live.add(SegmentFormat.encode(root, header, new long[] {high}, new int[] {7}));
-                index.update(1 + live.removeExpired(generation).size());
+                live.removeExpired(generation);
+                index.update();
                 Fingerprints asked = Model.fingerprints(List.of(new Model.Id(high, 7)));
                 boolean[] found = new boolean[1];
                 index.find(asked, candidates);
@@ -138,6 +140,52 @@ class DiskIdentityStoreTest {
         }
     }
 
+    @Test
+    void memoryIsUnderSixBytesAnIdentityWhileTheStoreGrowsAndAfterTheLoadHalves() throws IOException {
+        try (DiskIdentityStore store = open(null, -1)) {
+            load(store, 0, 20, 100_000, 60);
+            for (int generation = 20; generation < 60; generation++) {
+                load(store, generation, 1, 100_000, 60);
+                assertThat(store.memoryBytes()).isLessThan(6 * store.size());
+            }
+            load(store, 60, 120, 50_000, 60);
+            assertThat(store.memoryBytes()).isLessThan(6 * store.size());
+        }
+    }
+
+    @Test
+    void claimsAreFoundAcrossSegmentsUntilTheyAreDroppedAndOnlyAddedOnesAreStored() throws IOException {
+        List<Model.Id> ids = model.append(100_000, false, 5).ids();
+        Fingerprints all = Model.fingerprints(ids);
+        try (DiskIdentityStore store = open(null, -1)) {
+            assertThat(claim(store, all)).isZero();
+            store.add(Model.fingerprints(ids.subList(0, 70_000)));
+            store.closeGeneration(0, 5);
+            assertThat(claim(store, all)).isEqualTo(100_000);
+            store.dropClaims();
+            assertThat(claim(store, all)).isEqualTo(70_000);
+
+            // Another leader's batch, in place of the claims.
+            store.add(Model.fingerprints(ids.subList(99_000, 100_000)));
+            assertThat(claim(store, all)).isEqualTo(71_000);
+            store.closeGeneration(1, 5);
+        }
+        try (DiskIdentityStore store = open(null, -1)) {
+            assertThat(claim(store, all)).isEqualTo(71_000);
+            Model.Id twice = new Model.Id(1, 2);
+            assertThat(claim(store, Model.fingerprints(List.of(twice, twice)))).isOne();
+        }
+    }
+
+    /** Returns how many were found. */
+    private static long claim(DiskIdentityStore store, Fingerprints identities) {
+        boolean[] wanted = new boolean[identities.size()];
+        Arrays.fill(wanted, true);
+        boolean[] found = new boolean[wanted.length];
+        store.findOrClaim(identities, wanted, found);
+        return IntStream.range(0, found.length).filter(i -> found[i]).count();
+    }
+
     private DiskIdentityStore open(@Nullable Path snapshot, long index) throws IOException {
         return DiskIdentityStore.open(root.resolve("cache"), snapshot, index, Runnable::run);
     }
@@ -153,12 +201,12 @@ class DiskIdentityStoreTest {
     private static void load(DiskIdentityStore store, int first, int generations, int identities, long horizon) {
         for (int generation = first; generation < first + generations; generation++) {
             SplittableRandom random = new SplittableRandom(generation);
-            Fingerprints batch = new Fingerprints();
-            IntStream.range(0, identities).forEach(i -> batch.add(random.nextLong(), random.nextLong()));
-            store.add(batch);
-            boolean[] found = new boolean[identities];
-            store.find(batch, found);
-            assertThat(found).doesNotContain(false);
+            for (int done = 0; done < identities; done += 2000) {
+                Fingerprints batch = new Fingerprints();
+                IntStream.range(0, 2000).forEach(i -> batch.add(random.nextLong(), random.nextLong()));
+                assertThat(claim(store, batch)).isZero();
+                store.add(batch);
+            }
             store.closeGeneration(generation, generation + horizon);
             store.forget(generation);
         }

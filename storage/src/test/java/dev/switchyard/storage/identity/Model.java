@@ -83,7 +83,7 @@ final class Model {
         }
         boolean[] found = new boolean[asked.size()];
         Arrays.fill(found, random.nextBoolean());
-        store.find(fingerprints(asked), found);
+        store.findOrClaim(fingerprints(asked), new boolean[found.length], found);
         assertThat(IntStream.range(0, found.length).filter(i -> found[i] != remembered.contains(asked.get(i))))
                 .as("wrong answers")
                 .isEmpty();
