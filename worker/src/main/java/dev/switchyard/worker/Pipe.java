@@ -16,9 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** Messages between a node and its worker process, over the worker's standard input and output. */
 public final class Pipe {
     /** Sent in {@link Setup}, since the files under a running node can be replaced by another release's. */
-    public static final int FORMAT = 1;
+    public static final int FORMAT = 2;
 
     private static final int BUFFER_BYTES = 64 * 1024;
+    /** Set in a message's kind if its body is in the {@link SharedBuffer}, and only its place follows. */
+    private static final int SHARED = 0x80;
+
     private static final Kind[] KINDS = Kind.values();
 
     public enum Kind {
@@ -29,6 +32,7 @@ public final class Pipe {
         /** To the worker: the log entry whose index is the message's number. */
         ENTRY,
         CLOSE,
+        /** From the worker: the path of its {@link SharedBuffer}. */
         READY,
         LOAD_ERROR,
         COMMIT,
@@ -52,31 +56,54 @@ public final class Pipe {
 
     private final DataInputStream in;
     private final DataOutputStream out;
+    private volatile @Nullable SharedBuffer incoming;
+    private volatile @Nullable SharedBuffer outgoing;
 
     public Pipe(InputStream in, OutputStream out) {
         this.in = new DataInputStream(new BufferedInputStream(in, BUFFER_BYTES));
         this.out = new DataOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
     }
 
+    void receiveThrough(SharedBuffer buffer) {
+        incoming = buffer;
+    }
+
+    /** A body that finds the buffer full takes the pipe, where the writer waits for a reader that is behind. */
+    public void sendThrough(SharedBuffer buffer) {
+        outgoing = buffer;
+    }
+
     /** For one thread. Throws once the other side is gone. */
     public Message read() throws IOException {
-        int kind = in.readUnsignedByte();
-        if (kind >= KINDS.length) {
+        int head = in.readUnsignedByte();
+        int kind = head & ~SHARED;
+        SharedBuffer buffer = head == kind ? null : incoming;
+        if (kind >= KINDS.length || (head != kind && buffer == null)) {
             throw new IOException("something else wrote to the pipe");
         }
         long attempt = in.readLong();
         long number = in.readLong();
         byte[] body = new byte[in.readInt()];
-        in.readFully(body);
+        if (buffer == null) {
+            in.readFully(body);
+        } else {
+            buffer.take(in.readInt(), body);
+        }
         return new Message(KINDS[kind], attempt, number, Bytes.of(body));
     }
 
     public synchronized void write(Message message, boolean flush) throws IOException {
-        out.writeByte(Arrays.binarySearch(KINDS, message.kind));
+        SharedBuffer buffer = outgoing;
+        int at = buffer == null ? SharedBuffer.NO_ROOM : buffer.put(message.body);
+        out.writeByte(Arrays.binarySearch(KINDS, message.kind) | (at == SharedBuffer.NO_ROOM ? 0 : SHARED));
         out.writeLong(message.attempt);
         out.writeLong(message.number);
         out.writeInt(message.body.length());
-        out.write(message.body.array(), message.body.offset(), message.body.length());
+        if (at == SharedBuffer.NO_ROOM) {
+            out.write(message.body.array(), message.body.offset(), message.body.length());
+        } else {
+            out.writeInt(at);
+        }
         if (flush) {
             out.flush();
         }

@@ -11,6 +11,8 @@ import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -108,7 +110,24 @@ public final class WorkerMain {
                 .addShutdownHook(new Thread(() -> runners.forEach(runner -> runner.reportStuck("the process exited"))));
         Executors.newSingleThreadScheduledExecutor()
                 .scheduleWithFixedDelay(this::watch, 0, 1000 / LOOKS_PER_SECOND, TimeUnit.MILLISECONDS);
-        send(new Message(Kind.READY, 0, 0, Bytes.EMPTY));
+        try {
+            offerSharedBuffer();
+        } catch (IOException e) {
+            System.err.println("The worker stops, because it cannot share memory with its node in /dev/shm: " + e);
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    /** The node deletes the file as soon as it has mapped it. */
+    private void offerSharedBuffer() throws IOException {
+        Path file = Files.createTempFile(Path.of("/dev/shm"), "switchyard-", "");
+        try {
+            pipe.receiveThrough(SharedBuffer.create(file));
+            pipe.write(new Message(Kind.READY, 0, 0, Bytes.of(file.toString().getBytes(UTF_8))), true);
+        } catch (IOException e) {
+            Files.delete(file);
+            throw e;
+        }
     }
 
     /** Counts looks and not time, so that a paused machine is not taken for a job that hangs. */

@@ -16,6 +16,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.worker.Pipe;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
+import dev.switchyard.worker.SharedBuffer;
 import dev.switchyard.worker.WorkerMain;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -152,10 +153,14 @@ public final class WorkerProcess implements AutoCloseable {
         }
     }
 
-    private void receive(Message message) {
+    private void receive(Message message) throws IOException {
         RunListener run = runs.get(message.attempt());
         switch (message.kind()) {
-            case READY -> ready.complete(null);
+            case READY -> {
+                pipe.sendThrough(
+                        SharedBuffer.adopt(Path.of(new String(message.body().array(), UTF_8))));
+                ready.complete(null);
+            }
             case LOAD_ERROR -> loadError = new String(message.body().array(), UTF_8);
             case BEAT -> busyShare = message.number() / 1000.0;
             case STUCK -> end(message.attempt(), Json.decode(message.body(), WorkerReport.Stuck.class));
