@@ -18,6 +18,7 @@ public final class BlockWriter {
     private final IdentityKey key;
     private final Numbering series;
     private final Numbering sources;
+    private final RecentNames recentSources;
     private final Encoder events = new Encoder();
     private boolean fresh = true;
     private long baseS;
@@ -26,6 +27,7 @@ public final class BlockWriter {
         this.key = key;
         series = new Numbering(key.series);
         sources = new Numbering(key.source);
+        recentSources = new RecentNames(sources);
     }
 
     /** Times near this one take fewer bytes. It has no effect on a block that has begun. */
@@ -76,7 +78,7 @@ public final class BlockWriter {
 
     private boolean begin(EventReader event, Fingerprints fingerprints) {
         byte[] raw = event.array();
-        long source = sources.find(raw, event.sourceKeyOffset(), event.sourceKeyLength());
+        long source = recentSources.find(raw, event.sourceKeyOffset(), event.sourceKeyLength());
         if (source == Numbering.ABSENT ? !event.isValid() : !event.isValidBesideNames()) {
             return false;
         }
@@ -171,6 +173,7 @@ public final class BlockWriter {
         if (fresh) {
             series.clear();
             sources.clear();
+            recentSources.clear();
         }
         return block;
     }
