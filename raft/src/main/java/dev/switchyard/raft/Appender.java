@@ -25,7 +25,7 @@ import org.apache.ratis.util.ProtoUtils;
  */
 final class Appender extends LogAppenderBase {
     private static final int REQUEST_BYTES = 2 << 20;
-    private static final long QUIET_NS = TimeUnit.MILLISECONDS.toNanos(RatisSettings.TICK_MS / 2);
+    private static final long QUIET_NS = TimeUnit.MILLISECONDS.toNanos(RatisSettings.TICK_MS * 4L / 5);
 
     private final Engine engine;
     private final HostContext host;
@@ -230,10 +230,22 @@ final class Appender extends LogAppenderBase {
         probing = false;
         follower.setNextIndex(first + count);
         // A heartbeat shows that the logs match, but not how much the follower has synced.
-        if (follower.updateMatchIndex(count > 0 ? first + count - 1 : Math.min(first - 1, followerCommit))) {
+        if (follower.updateMatchIndex(count > 0 ? first + count - 1 : Math.min(first - 1, followerCommit))
+                && isNews()) {
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         notifyLogAppender();
+    }
+
+    /**
+     * Whether the match index is worth waking Ratis's leader thread for. It commits only what this replica has synced,
+     * and looks again after each sync.
+     */
+    private boolean isNews() {
+        return Math.min(follower.getMatchIndex(), getRaftLog().getFlushIndex())
+                        > getRaftLog().getLastCommittedIndex()
+                || getLeaderState().isFollowerBootstrapping(follower)
+                || engine.isHandingOver();
     }
 
     private void onMismatch(long first, AppendEntriesReplyProto reply) {

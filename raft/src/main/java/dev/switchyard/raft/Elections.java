@@ -1,9 +1,17 @@
 package dev.switchyard.raft;
 
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -19,13 +27,13 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that Ratis makes itself, which are those of elections. {@link Appender} sends all else. */
 record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
+    private static final int LOOK_EVERY_MS = 40;
+
     /** The gate's answer to a request for a vote, in either direction; null if Raft's own rules may decide. */
     static @Nullable RequestVoteReplyProto refusal(Gate gate, RequestVoteRequestProto request) {
         // A pre-vote names the candidate's current term, not the one that it would stand in.
@@ -47,18 +55,20 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (request.getPreVote()) {
-            awaitTurn();
+            waitWhile(replica::yieldsFirstElection);
         }
         RequestVoteReplyProto refusal = refusal(replica.gate(), request);
         if (refusal != null) {
             return refusal;
         }
         if (request.getPreVote()) {
-            awaitSignOfLife(request.getServerRequest());
+            List<Report> reports = awaitSignOfLife(request.getServerRequest());
+            waitWhile(() -> reports.stream().anyMatch(this::goesFirst));
         }
         // A removed replica ends through its tombstone, not on one peer's word. And Ratis would discard the vote of an
         // empty log, which the gate has made safe, and which the only replica with data may need.
-        return call(request.getServerRequest(), Peers.VOTE, request, RequestVoteReplyProto.parser()).toBuilder()
+        Bytes reply = ask(request.getServerRequest(), Peers.VOTE, Wire.encode(request));
+        return Wire.decode(RequestVoteReplyProto.parser(), reply).toBuilder()
                 .setShouldShutdown(false)
                 .clearLastEntry()
                 .build();
@@ -68,10 +78,28 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
      * Granting a pre-vote restarts a follower's election timer. So a replica that can send but hears nothing would keep
      * the others from standing, if it asked without having heard from them.
      */
-    private void awaitSignOfLife(RaftRpcRequestProto header) throws IOException {
-        String node = nodeOf(header);
-        var report = replica.host().peers().call(node, Peers.REPORT, Peers.PROMPT, Json.encode(replica.group()));
-        IOUtils.getFromFuture(report, () -> node);
+    private List<Report> awaitSignOfLife(RaftRpcRequestProto header) throws IOException {
+        return Json.decode(ask(header, Peers.REPORT, Json.encode(replica.group())), Peers.Reports.class)
+                .reports();
+    }
+
+    /**
+     * Two followers lose their leader at the same moment, and if both stood they would split the vote. With equal logs, a
+     * lot that both can draw gives one of them a head start.
+     */
+    private boolean goesFirst(Report peer) {
+        Engine engine = replica.running();
+        ReplicaId rival = peer.replica();
+        return rival != null
+                && engine.inbound().silentMs() < RatisSettings.RIVAL_PATIENCE_MS
+                && peer.last().equals(engine.last())
+                && lotOf(rival) < lotOf(replica.id());
+    }
+
+    private long lotOf(ReplicaId id) {
+        return new SplittableRandom(
+                        ((long) replica.group().value() << 32) + id.toString().hashCode())
+                .nextLong();
     }
 
     private static String nodeOf(RaftRpcRequestProto header) {
@@ -79,28 +107,45 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     }
 
     /** Ratis interrupts this at the end of its round. Failing instead would make it start twice as many threads. */
-    private void awaitTurn() throws IOException {
+    private void waitWhile(BooleanSupplier yielding) throws IOException {
+        CompletableFuture<Void> never = new CompletableFuture<>();
+        while (yielding.getAsBoolean()) {
+            awaitBriefly(never);
+        }
+    }
+
+    private Bytes ask(RaftRpcRequestProto header, int method, Bytes request) throws IOException {
+        String node = nodeOf(header);
+        CompletableFuture<Bytes> reply = replica.host().peers().call(node, method, Peers.PROMPT, request);
+        while (!reply.isDone()) {
+            awaitBriefly(reply);
+        }
+        return IOUtils.getFromFuture(reply, () -> node);
+    }
+
+    /**
+     * A candidate that grants a rival's vote answers only once its own round has ended, and Ratis ends a round early only
+     * when one of its calls returns. So no call may go on waiting, least of all for a frozen leader.
+     */
+    private void awaitBriefly(CompletableFuture<?> future) throws IOException {
         try {
-            while (replica.yieldsFirstElection()) {
-                Thread.sleep(RatisSettings.TICK_MS);
-            }
+            future.get(LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new IOException("it is not this replica's turn to stand", e);
+            throw new IOException("the round is over", e);
+        } catch (ExecutionException | TimeoutException pendingOrFailed) {
+            if (replica.isFollower()) {
+                throw new IOException("this replica no longer stands", pendingOrFailed);
+            }
         }
     }
 
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        return call(request.getServerRequest(), Peers.STAND, request, StartLeaderElectionReplyProto.parser());
-    }
-
-    private <T> T call(RaftRpcRequestProto header, int method, MessageLite request, Parser<T> replies)
-            throws IOException {
-        String node = nodeOf(header);
-        var reply = replica.host().peers().call(node, method, Peers.PROMPT, Wire.encode(request));
-        return Wire.decode(replies, IOUtils.getFromFuture(reply, () -> node));
+        String node = nodeOf(request.getServerRequest());
+        var reply = replica.host().peers().call(node, Peers.STAND, Peers.PROMPT, Wire.encode(request));
+        return Wire.decode(StartLeaderElectionReplyProto.parser(), IOUtils.getFromFuture(reply, () -> node));
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -23,6 +24,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -52,6 +54,9 @@ final class Engine implements AutoCloseable {
     private final Inbound inbound;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final RatisInternals internals;
+    private final ApplierSignal applier = new ApplierSignal(this::appliesAtLeisure);
+    private final AtomicInteger handovers = new AtomicInteger();
 
     /** Ratis checks every entry as it loads, so the files are read twice only when it finds damage. */
     static Engine start(RatisReplica replica, ReplicaFolder folder, Snapshots snapshots, MachineDriver driver)
@@ -91,7 +96,8 @@ final class Engine implements AutoCloseable {
         division = server.getDivision(group);
         try {
             server.start();
-            RatisIdling.quiet(server, division);
+            internals =
+                    new RatisInternals(server, division, applier, () -> machine.isLogWriter() || inbound.isAppending());
             if (division.getRaftLog().getStartIndex() > stored.firstRecent()) {
                 throw new IOException("its first file is unreadable");
             }
@@ -100,6 +106,26 @@ final class Engine implements AutoCloseable {
             server.close();
             throw e;
         }
+    }
+
+    /** Nothing waits for a partition's follower to apply, so it takes several entries for each wake-up. */
+    private boolean appliesAtLeisure() {
+        DivisionInfo info = division.getInfo();
+        return replica.group().isPartition()
+                && info.isFollower()
+                && info.getLifeCycleState() == LifeCycle.State.RUNNING;
+    }
+
+    ApplierSignal applier() {
+        return applier;
+    }
+
+    RatisInternals internals() {
+        return internals;
+    }
+
+    boolean isHandingOver() {
+        return handovers.get() > 0;
     }
 
     RatisReplica replica() {
@@ -191,24 +217,27 @@ final class Engine implements AutoCloseable {
     }
 
     boolean isCached(long index) {
-        return index >= stored.recent().cachedFrom();
+        return internals.entries().find(index) != null;
     }
 
     /** At least one entry from {@code from}, none past {@code to}. */
     List<LogEntryProto> entries(long from, long to, int maxBytes) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
-        if (!isCached(from) && from <= division.getRaftLog().getLastCommittedIndex()) {
-            entries = readUncached(from, to, maxBytes);
-        } else {
-            long bytes = 0;
-            for (long index = from; index <= to && (entries.isEmpty() || bytes < maxBytes); index++) {
-                LogEntryProto entry = division.getRaftLog().get(index);
-                if (entry == null) {
-                    break;
-                }
-                entries.add(entry);
-                bytes += entry.getSerializedSize();
+        long committed = division.getRaftLog().getLastCommittedIndex();
+        long bytes = 0;
+        for (long index = from; index <= to && (entries.isEmpty() || bytes < maxBytes); index++) {
+            // An entry that is not committed may be cut from its file at any time, so only Ratis may load it.
+            LogEntryProto entry = from > committed
+                    ? division.getRaftLog().get(index)
+                    : internals.entries().find(index);
+            if (entry == null) {
+                break;
             }
+            entries.add(entry);
+            bytes += entry.getSerializedSize();
+        }
+        if (entries.isEmpty() && from <= committed) {
+            entries = readUncached(from, to, maxBytes);
         }
         if (entries.isEmpty()) {
             throw new IOException("entry " + from + " of " + replica.group() + " has been trimmed");
@@ -259,7 +288,9 @@ final class Engine implements AutoCloseable {
                 callIds.incrementAndGet(),
                 successor == null ? null : successor.toPeer().getId(),
                 RatisSettings.QUORUM_SILENCE_MS);
-        return outcomeOf(() -> server.transferLeadershipAsync(request));
+        handovers.incrementAndGet();
+        return outcomeOf(() -> server.transferLeadershipAsync(request))
+                .whenComplete((done, failure) -> handovers.decrementAndGet());
     }
 
     private CompletableFuture<Void> outcomeOf(Callable<CompletableFuture<RaftClientReply>> call) {

@@ -112,8 +112,22 @@ final class Inbound {
         }
     }
 
+    /** Whether the calling thread is handing a request to Ratis. */
+    boolean isAppending() {
+        return appending.isHeldByCurrentThread();
+    }
+
     boolean hearsLeader() {
-        return System.nanoTime() - heardNs < TimeUnit.MILLISECONDS.toNanos(RatisSettings.QUORUM_SILENCE_MS);
+        return silentMs() < RatisSettings.QUORUM_SILENCE_MS;
+    }
+
+    long silentMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNs);
+    }
+
+    /** Changes whenever a leader is heard. */
+    long heardNs() {
+        return heardNs;
     }
 
     /** The commit index in the leader's last request, or -1. */

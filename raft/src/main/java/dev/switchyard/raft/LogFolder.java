@@ -26,9 +26,13 @@ final class LogFolder implements AutoCloseable {
 
     private final Path folder;
     private @Nullable Written written;
-    private volatile long cachedFrom = Long.MAX_VALUE;
 
     private record Written(long first, RandomAccessFile file) {}
+
+    /** Told of the entries whose files Ratis has just closed. */
+    interface Closed {
+        void accept(long first, long last);
+    }
 
     LogFolder(Path folder) {
         this.folder = folder;
@@ -64,8 +68,6 @@ final class LogFolder implements AutoCloseable {
             }
         }
         Disk.sync(folder);
-        List<LogFile> left = segments();
-        cachedFrom = left.isEmpty() ? before + 1 : left.get(left.size() - 1).first();
         return next;
     }
 
@@ -99,11 +101,6 @@ final class LogFolder implements AutoCloseable {
         Disk.sync(folder);
     }
 
-    /** Ratis keeps entries from this index on in memory. */
-    long cachedFrom() {
-        return cachedFrom;
-    }
-
     /** Reads from one file: at least one entry, or none if no file has that index. */
     List<LogEntryProto> read(long from, long to, int maxBytes) throws IOException {
         for (LogFile segment : segments()) {
@@ -129,7 +126,7 @@ final class LogFolder implements AutoCloseable {
      * which a power cut could lose. And it writes zeros ahead of each entry unless the file is long enough already, so
      * the file is stretched, sparsely. Ratis cuts it back when it is done with it, which is how a roll shows here.
      */
-    synchronized void prepareIfRolled() throws IOException {
+    synchronized void prepareIfRolled(Closed closed) throws IOException {
         Written before = written;
         if (before != null && before.file().length() == STRETCHED_BYTES) {
             return;
@@ -141,7 +138,9 @@ final class LogFolder implements AutoCloseable {
                 written = new Written(
                         segment.first(), new RandomAccessFile(segment.path().toFile(), "rw"));
                 written.file().setLength(STRETCHED_BYTES);
-                cachedFrom = Math.min(segment.first(), before == null ? cachedFrom : before.first());
+                if (before != null) {
+                    closed.accept(before.first(), segment.first() - 1);
+                }
             }
         }
     }

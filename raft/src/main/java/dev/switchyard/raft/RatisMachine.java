@@ -28,6 +28,7 @@ final class RatisMachine extends BaseStateMachine {
 
     private volatile long readableIndex;
     private volatile boolean stopping;
+    private volatile @Nullable Thread logWriter;
 
     RatisMachine(RatisReplica replica, MachineDriver driver, Snapshots snapshots, StoredLog stored) {
         this.replica = replica;
@@ -51,6 +52,10 @@ final class RatisMachine extends BaseStateMachine {
     /** The configuration in force at a bookmark, or at an index that this run has applied. */
     LogEntryProto configurationAt(long index) {
         return Objects.requireNonNull(configurations.floorEntry(index)).getValue();
+    }
+
+    boolean isLogWriter() {
+        return Thread.currentThread().equals(logWriter);
     }
 
     /** Ratis applies all that is committed before it closes, which nobody needs. */
@@ -108,10 +113,18 @@ final class RatisMachine extends BaseStateMachine {
 
     @Override
     public CompletableFuture<Void> flush(long index) {
+        logWriter = Thread.currentThread();
         return HostContext.attempt(() -> {
-            log.prepareIfRolled();
+            log.prepareIfRolled(this::forgetIfFarAhead);
             return CompletableFuture.completedFuture(null);
         });
+    }
+
+    /** A backlog that arrives faster than it is applied waits on the disk, not on the heap. */
+    private void forgetIfFarAhead(long first, long last) {
+        if (first > readableIndex + 1) {
+            replica.cache().ifPresent(cache -> cache.forget(first, last));
+        }
     }
 
     @Override

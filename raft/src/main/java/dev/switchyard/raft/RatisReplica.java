@@ -182,6 +182,11 @@ final class RatisReplica {
         return info.isLeader() && info.isLeaderReady() && info.getCurrentTerm() == term ? term : 0;
     }
 
+    boolean isFollower() {
+        Engine running = engine;
+        return running != null && running.division().getInfo().isFollower();
+    }
+
     /** After a start, each group gives a different member a head start, which spreads the leaders over the nodes. */
     boolean yieldsFirstElection() {
         Engine running = engine;
@@ -210,6 +215,10 @@ final class RatisReplica {
 
     Optional<ArchiveKeeper> archiveKeeper() {
         return Optional.ofNullable(engine).map(Engine::archiveKeeper);
+    }
+
+    Optional<EntryCache> cache() {
+        return Optional.ofNullable(engine).map(running -> running.internals().entries());
     }
 
     Optional<Report> report() {

@@ -15,10 +15,12 @@ final class RatisSettings {
     static final int MAX_STORED_ENTRY_BYTES = Replica.MAX_ENTRY_BYTES + 1024;
     static final int MAX_SEGMENT_BYTES = 16 << 20;
     static final int TICK_MS = 200;
-    /** A follower stands after one to two of its random timeouts. */
-    static final int ELECTION_MIN_MS = 700;
+    /** A follower refuses its vote for this long after it heard a leader. {@link Watch} makes it stand soon after. */
+    static final int ELECTION_MIN_MS = 900;
 
     static final int ELECTION_MAX_MS = 1_100;
+    /** Until this long after it last heard a leader, a candidate leaves the election to a rival with the better lot. */
+    static final int RIVAL_PATIENCE_MS = 1_900;
     /** A leader that has heard from no majority for this long steps down. */
     static final int QUORUM_SILENCE_MS = 1_500;
 
@@ -64,7 +66,7 @@ final class RatisSettings {
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3_650, TimeUnit.DAYS));
         RaftServerConfigKeys.setStagingTimeout(properties, millis(15_000));
         RaftServerConfigKeys.setStagingCatchupGap(properties, 100);
-        // One lasting thread finishes a follower's appends. A growing pool would start threads from a network thread.
+        // One lasting thread does what is not done inline. A growing pool would start threads from a network thread.
         RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
         RaftServerConfigKeys.ThreadPool.setServerSize(properties, 1);
         // No request is ever resent under its old id.
@@ -72,7 +74,8 @@ final class RatisSettings {
     }
 
     private static void setMemory(RaftProperties properties, int expectedReplicas) {
-        // Ratis caches the open file and the one before it. Together those get an eighth of the heap.
+        // In a replay, Ratis caches the open file and the one that it applies. Together those get an eighth of the
+        // heap.
         long segmentBytes = Runtime.getRuntime().maxMemory() / 8 / 2 / Math.max(1, expectedReplicas);
         RaftServerConfigKeys.Log.setSegmentSizeMax(
                 properties, SizeInBytes.valueOf(Math.max(1 << 20, Math.min(MAX_SEGMENT_BYTES, segmentBytes))));

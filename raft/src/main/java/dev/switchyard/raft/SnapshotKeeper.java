@@ -80,16 +80,14 @@ final class SnapshotKeeper {
         });
     }
 
-    /** What Ratis still caches stays with it, so that followers that are a little behind are served from memory. */
     private static void archiveBefore(Engine engine, long index) throws IOException {
         StoredLog stored = engine.stored();
         long after =
                 Math.max(engine.snapshots().last().index(), stored.archive().lastIndex());
-        long before = Math.min(index, stored.recent().cachedFrom());
         List<Archive.Filed> closed = new ArrayList<>();
         for (LogFile file : stored.recent().segments()) {
             // A listing can miss a file that is being renamed, and the archive must have no gap.
-            if (file.holds(after + 1) && file.last() < before) {
+            if (file.holds(after + 1) && file.last() < index) {
                 closed.add(new Archive.Filed(
                         file, engine.requirePosition(file.last()).term()));
                 after = file.last();

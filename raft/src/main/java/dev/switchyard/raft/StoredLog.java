@@ -3,6 +3,7 @@ package dev.switchyard.raft;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.Bookmarks.Bookmark;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -62,6 +63,16 @@ record StoredLog(LogFolder recent, Archive archive, Bookmarks bookmarks, List<Bo
 
     /** Reads from one file: at least one entry, or none if no file has that index. */
     List<LogEntryProto> read(long from, long to, int maxBytes) throws IOException {
+        try {
+            List<LogEntryProto> entries = readOnce(from, to, maxBytes);
+            return entries.isEmpty() ? readOnce(from, to, maxBytes) : entries;
+        } catch (NoSuchFileException renamed) {
+            return readOnce(from, to, maxBytes);
+        }
+    }
+
+    /** It can miss a file that is just being closed or archived. */
+    private List<LogEntryProto> readOnce(long from, long to, int maxBytes) throws IOException {
         Archive.Filed filed = archive.find(from);
         return filed == null ? recent.read(from, to, maxBytes) : filed.file().read(from, to, maxBytes);
     }

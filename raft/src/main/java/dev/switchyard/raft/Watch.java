@@ -20,6 +20,10 @@ final class Watch {
     /** A replica is current if it has applied what was committed this many ticks ago. */
     private static final int LAG_TICKS = 5;
 
+    /** Counted in ticks, so that a pause of this process is not blamed on the leader. */
+    private static final int SILENT_TICKS_TO_STAND = 5;
+
+    private static final int TICKS_BETWEEN_APPLIES = 3;
     private static final int SLOW_DISK_TICKS = 10;
     private static final int QUICK_ROUNDS = 25;
     private static final int TICKS_BETWEEN_SLOW_ROUNDS = 5;
@@ -33,6 +37,9 @@ final class Watch {
     private volatile List<String> newestNodes = List.of();
     private volatile boolean current;
     private int ticksInDoubt;
+    private long ticks;
+    private long heardNs;
+    private int silentTicks;
 
     Watch(Engine engine) {
         this.engine = engine;
@@ -47,6 +54,12 @@ final class Watch {
             handOverIfDiskIsSlow();
         } else {
             recentlyHeld.clear();
+            standIfLeaderIsSilent();
+        }
+        forgetEntries();
+        // Groups take turns, so that what falls due in all of them at one log time is spread out.
+        if (Math.floorMod(ticks++ + replica.group().value(), TICKS_BETWEEN_APPLIES) == 0) {
+            engine.applier().deliver();
         }
         if (!replica.gate().isCaughtUp()) {
             replica.gate().noteOwnLog(engine.last());
@@ -91,6 +104,32 @@ final class Watch {
             recentCommits.removeFirst();
         }
         return engine.division().getInfo().getLastAppliedIndex() >= recentCommits.getFirst();
+    }
+
+    /** Followers that are more than a second behind are served from the disk. */
+    private void forgetEntries() {
+        long applied = engine.division().getInfo().getLastAppliedIndex();
+        long sent = engine.appenders().stream()
+                .mapToLong(appender -> appender.getFollower().getNextIndex() - 1)
+                .min()
+                .orElse(applied);
+        long settled = recentCommits.isEmpty() ? applied : recentCommits.getFirst();
+        engine.internals().entries().forgetThrough(Math.min(applied, Math.max(sent, settled)));
+    }
+
+    /** Ratis looks at its timer only once in each timeout, and so takes up to two of them. */
+    private void standIfLeaderIsSilent() {
+        long lastHeardNs = engine.inbound().heardNs();
+        silentTicks = lastHeardNs == heardNs ? silentTicks + 1 : 0;
+        heardNs = lastHeardNs;
+        if (silentTicks == SILENT_TICKS_TO_STAND && replica.gate().isCaughtUp() && engine.isMember()) {
+            // A replica that has voted since then, or has stepped down, knows no leader.
+            replica.host()
+                    .workers()
+                    .execute(() -> engine.internals()
+                            .standIf(() -> engine.inbound().heardNs() == lastHeardNs
+                                    && engine.division().getInfo().getLeaderId() != null));
+        }
     }
 
     /** Ratis checks this only while the leader is idle, so one that keeps appending would never step down. */

@@ -31,6 +31,7 @@ class BookmarkTest {
 
     private static List<Path> archived(Hosts hosts, String name) throws IOException {
         return Disk.list(hosts.replicaFolder(name).archive()).stream()
+                .filter(file -> file.getFileName().toString().startsWith("log_"))
                 .sorted(Comparator.comparingLong(
                         file -> Long.parseLong(file.getFileName().toString().split("[_-]", -1)[1])))
                 .toList();

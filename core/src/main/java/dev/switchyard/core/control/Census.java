@@ -55,6 +55,13 @@ public final class Census {
         return last != null && last.beat().replicas().stream().allMatch(ReplicaStatus::current);
     }
 
+    /** A build that cannot be loaded is not waited for. */
+    boolean workersLoaded(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null
+                && last.beat().workers().stream().allMatch(worker -> worker.ready() || worker.loadError() != null);
+    }
+
     boolean diskLow(String node, long nowMs) {
         Heard last = up(node, nowMs);
         return last != null && last.beat().diskLow();

@@ -199,9 +199,11 @@ public final class ControlLeader {
         new ReplicaBalancer(state.roster, census, nowMs).plan().ifPresent(this::propose);
 
         if (nowMs >= handOverAtMs) {
-            handOverAtMs = nowMs + HAND_OVER_EVERY_MS;
             errands.clear();
-            errands.putAll(new LeaderBalancer(state.roster, census, nowMs).plan());
+            errands.putAll(new LeaderBalancer(charter.settings(), state.timeS(), state.roster, census, nowMs).plan());
+            if (errands.values().stream().anyMatch(ofNode -> !ofNode.isEmpty())) {
+                handOverAtMs = nowMs + HAND_OVER_EVERY_MS;
+            }
         }
         orderMoves();
     }

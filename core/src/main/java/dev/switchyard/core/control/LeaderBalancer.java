@@ -1,6 +1,7 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,13 +16,24 @@ final class LeaderBalancer {
     /** From this many nodes on, control and the ledger get nodes with less else to do. */
     private static final int LARGE_CLUSTER = 6;
 
+    /** A new leader's workers start from the last flush. */
+    private static final int MOST_REPLAY_S = 5;
+    /** Time for them to catch up before a window waits for them. */
+    private static final int LEAST_UNTIL_CLOSE_S = 5;
+
     private final Roster roster;
     private final Census census;
     private final long nowMs;
     private final Map<GroupId, Census.Lead> leaders;
     private final Map<String, Integer> load = new HashMap<>();
 
-    LeaderBalancer(Roster roster, Census census, long nowMs) {
+    private final Map<String, Integer> handed = new HashMap<>();
+    private final boolean calm;
+
+    LeaderBalancer(Settings settings, long logTimeS, Roster roster, Census census, long nowMs) {
+        long untilCloseS = settings.smallestS() - Math.floorMod(logTimeS - settings.graceS(), settings.smallestS());
+        calm = logTimeS % settings.flushS() <= MOST_REPLAY_S
+                && untilCloseS >= Math.min(LEAST_UNTIL_CLOSE_S, settings.smallestS() / 2);
         this.roster = roster;
         this.census = census;
         this.nowMs = nowMs;
@@ -37,6 +49,7 @@ final class LeaderBalancer {
             if (ofNode.size() < HANDOVERS_FROM_A_NODE && !roster.moves().containsKey(group)) {
                 heir(group, lead.node()).ifPresent(to -> {
                     ofNode.add(new Errand(group, null, to));
+                    handed.merge(to, 1, Integer::sum);
                     load.merge(to, weight(group), Integer::sum);
                     load.merge(lead.node(), -weight(group), Integer::sum);
                 });
@@ -50,16 +63,26 @@ final class LeaderBalancer {
                 || census.diskLow(from, nowMs)
                 || (group.equals(GroupId.CONTROL) && large() && leads(from, GroupId.LEDGER));
         // Moving control or the ledger stalls every window for a moment, so partitions make way for them instead.
-        if (!forced && !group.isPartition()) {
+        if (!forced && !(group.isPartition() && calm)) {
             return Optional.empty();
         }
         return roster.nodesOf(group).stream()
                 .filter(node -> !node.equals(from) && census.current(group, node, nowMs))
                 .filter(node -> ReplicaBalancer.takesWork(roster, census, node, nowMs))
-                // Leading one group would slow a restarted node's catching up in the others, and the other way round.
-                .filter(node -> forced || census.allCurrent(node, nowMs))
+                .filter(node -> forced || isReadyForMore(node))
                 .min(Comparator.comparingInt(this::loadOf))
                 .filter(node -> forced || loadOf(from) > loadOf(node) + 1);
+    }
+
+    /**
+     * Leading one group would slow a restarted node's catching up in the others. And its JVMs have yet to compile a
+     * leader's code, so a round at most doubles what it leads.
+     */
+    private boolean isReadyForMore(String node) {
+        int now = handed.getOrDefault(node, 0);
+        return census.allCurrent(node, nowMs)
+                && census.workersLoaded(node, nowMs)
+                && now < Math.max(1, loadOf(node) - now);
     }
 
     private boolean leads(String node, GroupId group) {

@@ -48,6 +48,8 @@ public final class PartitionLeader {
     /** How long the last entry took to be applied; -1 until it is. */
     private long commitMs;
 
+    private long earlierCommitMs;
+
     private long timeS;
     private long epoch;
     private long trimS;
@@ -94,17 +96,16 @@ public final class PartitionLeader {
             }
             return nowMs + BARRIER_RETRY_MS;
         }
-        // Only full batches queue up. Ticks and small batches wait for the last of their kind and grow meanwhile, so a
-        // log
-        // that is slow is given fewer entries, not more.
+        // Only full batches queue up. Ticks and small batches wait for the last of their kind and grow meanwhile,
+        // so a log that is slow is given fewer entries, not more.
         if (timeline.timeS() > timeS && applied.timeS() == timeS) {
             append(admission, timeline.after(timeS, epoch), nowMs);
         }
         if (inFlight.isEmpty() && commitMs < 0) {
             commitMs = nowMs - lastAppendMs;
         }
-        // A log that is slow to commit is short of CPU or disk, so small batches leave it idle for half the time.
-        long pauseMs = Math.max(lingerMs, 2 * commitMs);
+        // A log that is slow twice in a row is short of CPU or disk, so small batches leave it idle for half the time.
+        long pauseMs = Math.max(lingerMs, 2 * Math.min(commitMs, earlierCommitMs));
         if (draft.isAwaited() && inFlight.isEmpty() && nowMs - lastAppendMs >= pauseMs) {
             append(admission, null, nowMs);
         }
@@ -122,6 +123,7 @@ public final class PartitionLeader {
         full.bytes = judged.bytes();
         full.appendedAtMs = nowMs;
         lastAppendMs = nowMs;
+        earlierCommitMs = commitMs < 0 ? Long.MAX_VALUE : commitMs;
         commitMs = -1;
         inFlight.add(full);
         inFlightBytes += full.bytes;

@@ -2,8 +2,10 @@ package dev.switchyard.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
+import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -112,6 +114,32 @@ class MembershipTest {
         assertThat(rig.leaders).doesNotContainValue("n0");
         rig.behindInLedger.clear();
         rig.runUntil(() -> rig.leaders.containsValue("n0"));
+    }
+
+    @Test
+    void leadersReturnOnlyOnceWorkersAreLoadedThenFewAtATimeAndNeverJustBeforeAWindowCloses() {
+        Rig rig = new Rig(Rig.members(3, 0), 48);
+        rig.done(new Command.Drain("n0"));
+        rig.runUntil(() -> !rig.leaders.containsValue("n0"));
+        rig.worker = (node, healthy) ->
+                new WorkerReport(healthy.lane(), healthy.build(), !node.equals("n0"), null, 0, List.of(), 0);
+        rig.done(new Command.Undrain("n0"));
+        rig.run(30);
+        assertThat(rig.leaders).doesNotContainValue("n0");
+
+        rig.worker = (node, healthy) -> healthy;
+        int led = 0;
+        for (int second = 0; second < 60; second++) {
+            rig.run(1);
+            int now = Collections.frequency(rig.leaders.values(), "n0");
+            assertThat(now).isLessThanOrEqualTo(Math.max(1, 2 * led));
+            if (now > led) {
+                // Windows close 2 s after each multiple of 10 s, and an errand takes up to a second to arrive.
+                assertThat(rig.state.timeS() % 10).isBetween(2L, 8L);
+            }
+            led = now;
+        }
+        assertThat(led).isGreaterThanOrEqualTo(16);
     }
 
     @Test

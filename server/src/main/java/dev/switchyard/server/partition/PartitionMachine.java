@@ -102,7 +102,7 @@ final class PartitionMachine implements ReplicatedMachine {
     private void bookmarkIfDue(Open current) {
         Bookmark bookmark = current.state.takeBookmark();
         if (bookmark != null) {
-            soon(() -> {
+            soon(node.settings().flushS() * 1000 / 5, () -> {
                 Set<Long> wanted = current.state.checkpointIndexes();
                 // A replay passes many in a moment, and keeps few of them.
                 if (current.equals(open)
@@ -114,14 +114,14 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     /** Every replica's work on files falls due at the same tick, and together their syncs would hold up the logs. */
-    private void soon(Runnable task) {
-        loop.after(ThreadLocalRandom.current().nextLong(node.settings().flushS() * 1000), task);
+    private void soon(long withinMs, Runnable task) {
+        loop.after(ThreadLocalRandom.current().nextLong(withinMs), task);
     }
 
     private void trimIfDue(Open current) {
         Checkpoint point = current.state.takeTrimPoint(2 * node.settings().flushS());
         if (point != null) {
-            soon(() -> verifyAndTrim(current, point));
+            soon(node.settings().flushS() * 1000, () -> verifyAndTrim(current, point));
         }
     }
 

@@ -96,7 +96,7 @@ record Recovered(List<Segment> segments, long forgottenThrough, long coveredThro
                         .computeIfAbsent(segment.header().afterIndex(), index -> new HashMap<>())
                         .put(segment.header().offset(), segment);
             } catch (DamagedFileException e) {
-                LOG.info("Passing over a file: {}", e.getMessage());
+                LOG.debug("Passing over a file: {}", e.getMessage());
             }
         }
         return generations.values().stream()

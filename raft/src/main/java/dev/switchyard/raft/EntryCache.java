@@ -1,0 +1,61 @@
+package dev.switchyard.raft;
+
+import java.lang.reflect.Method;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ratis's entries on the heap. Left alone it keeps at least two files of them, which every collection copies, and all that
+ * a follower receives while it replays. Only its applier reads them, and loads a file again if one is missing.
+ */
+final class EntryCache {
+    private final RaftLog log;
+    private final Object cache;
+    private final Method segmentOf;
+    private final Method get;
+    private final Method remove;
+    private final Object removal;
+    private long forgottenThrough;
+
+    EntryCache(RaftLog log) throws ReflectiveOperationException {
+        this.log = log;
+        Class<?> operation = Class.forName(LogSegment.class.getName() + "$Op");
+        cache = RatisInternals.read(log, "cache");
+        segmentOf = RatisInternals.method(SegmentedRaftLogCache.class, "getSegment", long.class);
+        get = RatisInternals.method(LogSegment.class, "getEntryFromCache", TermIndex.class);
+        remove = RatisInternals.method(LogSegment.class, "removeEntryCache", TermIndex.class, operation);
+        removal = RatisInternals.method(operation, "valueOf", String.class).invoke(null, "REMOVE_CACHE");
+        forgottenThrough = log.getStartIndex() - 1;
+    }
+
+    /** Null if only the disk has it. */
+    @Nullable
+    LogEntryProto find(long index) {
+        TermIndex key = log.getTermIndex(index);
+        Object segment = RatisInternals.call(segmentOf, cache, index);
+        return key == null || segment == null ? null : (LogEntryProto) RatisInternals.call(get, segment, key);
+    }
+
+    /** The entries must be applied. One thread calls it. */
+    void forgetThrough(long index) {
+        if (index > forgottenThrough) {
+            forget(Math.max(log.getStartIndex(), forgottenThrough + 1), index);
+            forgottenThrough = index;
+        }
+    }
+
+    /** The entries must be applied, or in closed files. */
+    void forget(long from, long to) {
+        for (long index = Math.max(0, from); index <= to; index++) {
+            TermIndex key = log.getTermIndex(index);
+            Object segment = RatisInternals.call(segmentOf, cache, index);
+            if (key != null && segment != null) {
+                RatisInternals.call(remove, segment, key, removal);
+            }
+        }
+    }
+}
