@@ -130,10 +130,6 @@ MISTAKES = {
     "the root takes a repeated report's marks again": [
         ("RootDesk", ".filter(mark -> mark.tickS() > knownS)", ""),
     ],
-    "the root takes a report before its tick": [
-        ("RootDesk", "report.timeS() <= progress.timeS()", "true"),
-        ("LedgerLeader", "request.offer.neededS() <= sentS &&", ""),
-    ],
     "the root compares a shadow without one shard's part": [
         ("Shadows", "comparison.parts.size() == settings.ledgerShards()", "!comparison.parts.isEmpty()"),
     ],

@@ -33,6 +33,9 @@ final class Link {
     /** A server speaks every second. Starting afresh beats waiting out TCP's backoff once a cut heals. */
     private static final int SILENCE_LIMIT_S = 5;
 
+    /** Counted in the server's signs of life, which come each second. In time, every node has called every other. */
+    private static final int UNUSED_LIMIT_S = 60;
+
     private static final long MAX_UNSENT_BYTES = 64L << 20;
     /** Charged for each call on top of its body, so that the byte limit also bounds the number of calls. */
     private static final int CALL_OVERHEAD_BYTES = 512;
@@ -148,6 +151,7 @@ final class Link {
     private final class Connection extends FrameReader {
         private @Nullable Channel channel;
         private boolean greeted;
+        private int unusedS;
 
         void open() {
             var connecting = new Bootstrap()
@@ -214,7 +218,10 @@ final class Link {
                 List.copyOf(calls.keySet()).forEach(id -> finish(id, Frame.FAILURE, body));
                 drop(String.valueOf(refusal.getMessage()));
             } else if (frame.tag() != Frame.ALIVE) {
+                unusedS = 0;
                 finish(frame.id(), frame.tag(), body);
+            } else if (calls.isEmpty() && ++unusedS >= UNUSED_LIMIT_S) {
+                drop("unused");
             }
         }
 

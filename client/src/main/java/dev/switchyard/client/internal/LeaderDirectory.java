@@ -4,6 +4,8 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.transport.Rpc;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +36,11 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
     private static final long LOST_AFTER_MS = 2_000;
     private static final long LAYOUT_GAP_MS = 1_000;
 
+    /** A node's seeds are all the founders. If each node watched them all, a thousand would hold a million connections. */
+    private static final int SEEDS_AT_ONCE = 8;
+
+    private static final long SEEDS_TURN_MS = 3_000;
+
     private final Rpc rpc;
     private final List<String> seeds;
     private final ScheduledExecutorService loop = Loops.start("leader-directory");
@@ -56,7 +63,8 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
     /** The seeds are addresses of any nodes, on the port that the {@link Rpc} may call. */
     public LeaderDirectory(Rpc rpc, List<String> seeds) {
         this.rpc = rpc;
-        this.seeds = List.copyOf(seeds);
+        this.seeds = new ArrayList<>(seeds);
+        Collections.shuffle(this.seeds);
         loop.scheduleWithFixedDelay(this::reviewSoon, REVIEW_MS, REVIEW_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -111,7 +119,10 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
             }
         }
         if (anyLost) {
-            needed.addAll(seeds);
+            long first = nowMs / SEEDS_TURN_MS * SEEDS_AT_ONCE;
+            for (int i = 0; i < Math.min(SEEDS_AT_ONCE, seeds.size()); i++) {
+                needed.add(seeds.get((int) ((first + i) % seeds.size())));
+            }
         }
         watchOnly(needed);
         if (anyLost && nowMs >= nextLayoutMs) {
