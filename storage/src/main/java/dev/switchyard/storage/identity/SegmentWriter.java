@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,13 +18,15 @@ final class SegmentWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
     private static final long MAX_UNWRITTEN_ENTRIES = 3_000_000;
 
+    /** One item, so that no file can go before the folder says why: a restart would take the gap for damage. */
+    private record Expired(List<Segment> segments, long throughIndex) {}
+
     private final Path folder;
     private final Executor background;
     private final Queue<Segment> toWrite = new ConcurrentLinkedQueue<>();
-    private final Queue<Segment> toDelete = new ConcurrentLinkedQueue<>();
+    private final Queue<Expired> toDelete = new ConcurrentLinkedQueue<>();
     private final AtomicLong unwrittenEntries = new AtomicLong();
     private final AtomicBoolean scheduled = new AtomicBoolean();
-    private volatile long forgottenThrough = -1;
     private boolean failing;
     private boolean closed;
 
@@ -49,9 +50,8 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     void delete(List<Segment> segments, long throughIndex) {
-        forgottenThrough = throughIndex;
         segments.forEach(Segment::markForgotten);
-        toDelete.addAll(segments);
+        toDelete.add(new Expired(segments, throughIndex));
         schedule();
     }
 
@@ -84,12 +84,11 @@ final class SegmentWriter implements AutoCloseable {
         if (closed) {
             return; // The folder may belong to another store by now.
         }
-        if (!toDelete.isEmpty()) {
-            // Were the files gone and this lost, a start would take them for missing and replay the whole log.
-            new Extent(forgottenThrough, 0).write(folder, StandardOpenOption.DSYNC);
-        }
-        for (Segment segment = toDelete.peek(); segment != null; segment = toDelete.peek()) {
-            Files.deleteIfExists(segment.file());
+        for (Expired expired = toDelete.peek(); expired != null; expired = toDelete.peek()) {
+            new Extent(expired.throughIndex(), 0).write(folder);
+            for (Segment segment : expired.segments()) {
+                Files.deleteIfExists(segment.file());
+            }
             toDelete.remove();
         }
         for (Segment segment = toWrite.peek(); segment != null; segment = toWrite.peek()) {

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,30 @@ class DiskIdentityStoreTest {
             assertThat(store.size()).isEqualTo(600);
             model.replay(-1, store);
             model.check(store);
+        }
+    }
+
+    @Test
+    void generationsThatExpireWhileFilesAreBeingDeletedLeaveNoGapForARestart() throws IOException {
+        ExecutorService background = Executors.newSingleThreadExecutor();
+        try {
+            for (int round = 0; round < 10; round++) {
+                try (DiskIdentityStore store = open(null, -1)) {
+                    fill(store, 100, 1, 99);
+                }
+                long last;
+                try (DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, background)) {
+                    last = fill(store, 1, 1, 99);
+                    for (long served = 101 * (round + 1); served < 101 * (round + 1) + 90; served++) {
+                        store.forget(served);
+                    }
+                }
+                try (DiskIdentityStore store = open(null, -1)) {
+                    assertThat(store.covers(last)).isTrue();
+                }
+            }
+        } finally {
+            background.shutdown();
         }
     }
 
