@@ -7,7 +7,7 @@ import static org.agrona.UnsafeAccess.UNSAFE;
  * first loads all its lines, which the processor overlaps.
  */
 final class Lines {
-    static final int MAX = 256;
+    static final int MAX = 512;
 
     private final long[] lines = new long[MAX];
     private final int[] keys = new int[MAX];

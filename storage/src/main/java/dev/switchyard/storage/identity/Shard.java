@@ -12,7 +12,6 @@ final class Shard implements AutoCloseable {
     static final int BITS = 5;
     static final int COUNT = 1 << BITS;
 
-    private static final int MAX_SEARCHED_TABLES = 4;
     /** A follower looks nothing up. This bounds what its look-ups cost just after it is elected. */
     private static final int MAX_TABLES = 16;
 
@@ -21,13 +20,12 @@ final class Shard implements AutoCloseable {
     private final int number;
     private final List<TagTable> tables = new ArrayList<>();
     private long nextSequence;
-    /** The newest segment when a table was last added. */
-    private long grewAtSequence;
+    /** What look-ups have spent on tables beyond the first, in about the time that it takes to rebuild one entry. */
+    private long wasted;
 
-    private Shard(int number, long firstSequence, long lastSequence) {
+    private Shard(int number, long firstSequence) {
         this.number = number;
         nextSequence = firstSequence;
-        grewAtSequence = lastSequence;
     }
 
     static int of(long high) {
@@ -41,13 +39,13 @@ final class Shard implements AutoCloseable {
      */
     static Shard build(
             int number, List<Segment> segments, long firstSequence, long storeEntries, BooleanSupplier cancelled) {
-        Shard shard = new Shard(number, firstSequence, firstSequence + segments.size() - 1);
+        Shard shard = new Shard(number, firstSequence);
         if (segments.isEmpty()) {
             return shard;
         }
         long expected = storeEntries / COUNT;
         try {
-            shard.tables.add(new TagTable(Math.max(LEAST_TABLE_ENTRIES, expected + expected / 16), firstSequence));
+            shard.tables.add(new TagTable(Math.max(LEAST_TABLE_ENTRIES, expected + expected / 7), firstSequence));
             Slice slice = new Slice();
             Lines batch = new Lines();
             for (int i = 0; i < segments.size() && !cancelled.getAsBoolean(); i++) {
@@ -89,23 +87,28 @@ final class Shard implements AutoCloseable {
         }
         if (target == tables.size()) {
             tables.add(new TagTable(step(slice.size()), sequence));
-            grewAtSequence = Math.max(grewAtSequence, sequence);
         }
         tables.get(target).add(slice, sequence, batch);
     }
 
-    /** An eighth to a fifth, by the shard, so that the shards' empty space does not peak together. */
+    /** One fifth to two, by the shard, so that the shards' empty space does not peak together. */
     private long step(int sliceEntries) {
-        long share = entries() * (5 * COUNT + 3 * number) / (40 * COUNT);
+        long share = entries() * (COUNT + number) / (5 * COUNT);
         // For a whole number of slices, as the room that is left over stays unused.
         long slices = Math.max(1, Math.round((double) share / sliceEntries));
         return Math.max(LEAST_TABLE_ENTRIES, slices * sliceEntries + sliceEntries / 8);
     }
 
-    /** Whether its tables are too many, or the oldest will run out of stamps. */
-    boolean needsRebuild(LiveSegments live, boolean searched) {
-        boolean settled = live.nextSequence() - grewAtSequence > 1 + live.count() / 4;
-        return tables.size() > (searched ? (settled ? 1 : MAX_SEARCHED_TABLES) : MAX_TABLES)
+    /** Squared, because a new leader's many tables also slow its acks. */
+    void searched(long lookUps) {
+        long extra = Math.max(0, tables.size() - 1);
+        wasted += lookUps * extra * extra;
+    }
+
+    /** Whether its tables are too many, or have cost as much as a rebuild, or the oldest will run out of stamps. */
+    boolean needsRebuild(LiveSegments live) {
+        return tables.size() > MAX_TABLES
+                || (tables.size() > 1 && wasted > live.entries() / COUNT)
                 || (!tables.isEmpty() && tables.get(0).isWorn(live.firstSequence()));
     }
 
@@ -113,7 +116,7 @@ final class Shard implements AutoCloseable {
     long excess(long storeEntries) {
         long expected = storeEntries / COUNT;
         return tables.stream().mapToLong(TagTable::capacity).sum()
-                - (expected + expected / 9 + 2 * LEAST_TABLE_ENTRIES);
+                - (expected + expected / 5 + 2 * LEAST_TABLE_ENTRIES);
     }
 
     List<TagTable> tables() {

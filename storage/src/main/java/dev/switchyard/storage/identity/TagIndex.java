@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * at a time, so that the second copy takes little memory.
  */
 final class TagIndex implements AutoCloseable {
-    /** How long a store counts as a leader's after a look-up. */
-    private static final int SEARCHED_FOR_GENERATIONS = 2;
-
     private record Rebuild(int shard, long bytes, CompletableFuture<Shard> result) {}
 
     private final LiveSegments live;
@@ -38,7 +35,9 @@ final class TagIndex implements AutoCloseable {
     /** The next segment when the tables were last well filled. */
     private long fittedAtSequence;
 
-    private int searchedFor;
+    /** Those that the shards have not been told of. */
+    private long lookUps;
+
     private volatile boolean closed;
 
     TagIndex(LiveSegments live, Executor background) {
@@ -67,7 +66,7 @@ final class TagIndex implements AutoCloseable {
     }
 
     void find(Fingerprints identities, Candidates candidates) {
-        searchedFor = SEARCHED_FOR_GENERATIONS;
+        lookUps += identities.size();
         for (Layer layer : layers) {
             layer.find(identities, batch, candidates);
         }
@@ -81,15 +80,16 @@ final class TagIndex implements AutoCloseable {
     /** Follows the live segments, after some were added or forgotten. */
     void update() {
         for (Shard shard : shards) {
+            shard.searched(lookUps / Shard.COUNT);
             shard.follow(live, slice, batch);
         }
+        lookUps %= Shard.COUNT;
         noteTables();
         tend();
     }
 
     void generationClosed() {
         entriesAtLastClose = live.entries();
-        searchedFor = Math.max(0, searchedFor - 1);
     }
 
     /** Takes in a shard that has been rebuilt, and starts on the next. Call it often. */
@@ -106,7 +106,7 @@ final class TagIndex implements AutoCloseable {
         boolean shrink = live.nextSequence() - fittedAtSequence > 1 + live.count() / 2;
         for (int i = 1; i <= Shard.COUNT && rebuild == null; i++) {
             int shard = (lastRebuilt + i) % Shard.COUNT;
-            if (shards[shard].needsRebuild(live, searchedFor > 0) || (shrink && shards[shard].excess(peak()) > 0)) {
+            if (shards[shard].needsRebuild(live) || (shrink && shards[shard].excess(peak()) > 0)) {
                 startRebuild(shard);
             }
         }

@@ -5,8 +5,8 @@ import java.util.Deque;
 
 /** The tags of some whole slices, in a table of fixed size. A tag's stamp names its segment. */
 final class TagTable implements AutoCloseable {
-    /** Of a bucket's 15 slots. Any fuller, and many inserts and look-ups need a second cache line. */
-    private static final int MAX_PER_BUCKET = 13;
+    /** Of a bucket's 15 slots. A look-up reads 1.3 cache lines at 12, and about 2 at 14. */
+    private static final int MAX_PER_BUCKET = 14;
 
     private record Held(long sequence, int entries) {}
 
