@@ -59,7 +59,7 @@ public final class RandomEvents {
         return new Sample(
                 "té-" + random.nextInt(tenants),
                 "m" + random.nextInt(3),
-                "s" + random.nextInt(200),
+                "//edge/".repeat(random.nextInt(11)) + random.nextInt(50) + "/proxy/a".repeat(random.nextInt(2)),
                 random.nextBoolean() ? uuid : uuid.substring(1),
                 EventFormat.nanos(NOW_S, 0) + offsetNanos,
                 random.nextInt(10) == 0 ? null : decimal(),

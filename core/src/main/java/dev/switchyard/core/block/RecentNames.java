@@ -16,9 +16,21 @@ final class RecentNames {
     private static final class Slot {
         final byte[] text = new byte[MAX_NAME_BYTES];
         int length;
+        /** The last 8 bytes, or fewer. */
+        long tail;
+
         long high;
         long low;
         long found;
+
+        /** Word by word, which for such short text is quicker than {@link Arrays#equals}. */
+        boolean holds(byte[] name, int offset, int nameLength, long nameTail) {
+            long difference = (length ^ nameLength) | (tail ^ nameTail);
+            for (int at = 0; at < nameLength - Long.BYTES; at += Long.BYTES) {
+                difference |= Decoder.fixedAt(text, at) ^ Decoder.fixedAt(name, offset + at);
+            }
+            return difference == 0;
+        }
     }
 
     private final Numbering numbering;
@@ -33,9 +45,11 @@ final class RecentNames {
         if (length > MAX_NAME_BYTES) {
             return numbering.find(name, offset, length);
         }
-        int place = place(name, offset, length);
+        long tail =
+                Decoder.fixedAt(name, offset + length - Long.BYTES) >>> (Byte.SIZE * Math.max(0, Long.BYTES - length));
+        int place = place(name, offset, length, tail);
         Slot slot = slots[place];
-        if (slot != null && Arrays.equals(slot.text, 0, slot.length, name, offset, offset + length)) {
+        if (slot != null && slot.holds(name, offset, length, tail)) {
             numbering.high = slot.high;
             numbering.low = slot.low;
             return slot.found;
@@ -45,6 +59,7 @@ final class RecentNames {
             slot = slot == null ? new Slot() : slot;
             System.arraycopy(name, offset, slot.text, 0, length);
             slot.length = length;
+            slot.tail = tail;
             slot.high = numbering.high;
             slot.low = numbering.low;
             slot.found = found;
@@ -53,10 +68,9 @@ final class RecentNames {
         return found;
     }
 
-    private static int place(byte[] name, int offset, int length) {
-        int last = offset + length - Long.BYTES;
-        long hash = Decoder.fixedAt(name, last) >>> (Byte.SIZE * Math.max(0, Long.BYTES - length));
-        for (int at = offset; at < last; at += Long.BYTES) {
+    private static int place(byte[] name, int offset, int length, long tail) {
+        long hash = tail;
+        for (int at = offset; at < offset + length - Long.BYTES; at += Long.BYTES) {
             hash = Long.rotateLeft(hash * ODD, Integer.SIZE) ^ Decoder.fixedAt(name, at);
         }
         return (int) ((Long.rotateLeft(hash * ODD, Integer.SIZE) * ODD) >>> -SLOT_BITS);
