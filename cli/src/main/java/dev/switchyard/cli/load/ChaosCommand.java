@@ -132,7 +132,8 @@ public final class ChaosCommand implements Subcommand {
 
     private Report inflict(Path file) throws IOException, InterruptedException {
         int firstPort = port == null ? Ports.freeRange(nodes * Member.PORTS) : port;
-        Settings settings = Settings.of(List.of(2L, 6L), 12, 3, 1, nodes);
+        Settings settings =
+                Settings.of(List.of(2L, 6L), 12, 3, 1, nodes).withSpread(1).withLedgerShards(seed % 2 == 0 ? nodes : 1);
         ClusterSpec spec = new ClusterSpec(nodes, firstPort, settings, RETENTION, false);
         try (Wires wires = new Wires(ClusterSpec.members(nodes, firstPort));
                 ScratchCluster own = new ScratchCluster(
