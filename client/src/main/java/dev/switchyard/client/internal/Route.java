@@ -83,6 +83,9 @@ final class Route {
         if (newestLeader != null && nowMs >= pausedUntilMs) {
             depart(newestLeader, departures);
         }
+        if (flyingBytes >= policy.maxFlyingBytes()) {
+            giveUpOnWaiting(nowMs - policy.maxQueuedMs(), Setback.OVERLOADED);
+        }
     }
 
     void answered(Flight flight, Verdicts verdicts, long nowMs) {

@@ -25,4 +25,12 @@ public record RoutingPolicy(
     public static RoutingPolicy forGateway(Duration patience, long maxBytes) {
         return new RoutingPolicy(false, patience.toMillis(), maxBytes, maxBytes / 4, GATEWAY_FLYING_BYTES);
     }
+
+    /**
+     * How long events may queue behind a busy leader. A gateway sheds them early: sent with little patience left, they
+     * would cost the leader as much, and be answered unknown all the same.
+     */
+    long maxQueuedMs() {
+        return resendsAll ? patienceMs : patienceMs * 2 / 5;
+    }
 }

@@ -14,6 +14,7 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,24 @@ class RouterTest {
                     .isEqualTo(expected);
             assertThat(router.heldBytes()).isZero();
         }
+    }
+
+    @Test
+    void aGatewayShedsWhatQueuesBehindABusyLeaderWhileWhatItSentStillHasTime() {
+        RoutingPolicy policy = new RoutingPolicy(false, 5_000, 1 << 20, 1 << 20, EVENT.length());
+        Route route = new Route(0, policy, new AtomicLong());
+        List<Route.Flight> flights = new ArrayList<>();
+        List<Delivery> deliveries = List.of(new Delivery(1, Map.of()), new Delivery(1, Map.of()));
+        for (Delivery delivery : deliveries) {
+            route.intake.add(new Split(EVENT, delivery, new Partitioner(1, 1), 1), 0, 0);
+            route.advance("a:1", 0, flights::add);
+        }
+        route.advance("a:1", 2_500, flights::add);
+
+        assertThat(flights).hasSize(1);
+        assertThat(deliveries.get(0).done).isNotDone();
+        assertThat(deliveries.get(1).done)
+                .isCompletedWithValueMatching(shed -> shed.overloaded() && !shed.wasInDoubt(0));
     }
 
     private static Bytes event() {

@@ -1,5 +1,6 @@
 package dev.switchyard.server.http;
 
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -13,6 +14,9 @@ final class Backlog {
     /** So that a pause of the process is not taken for a backlog. */
     static final int ALWAYS_SERVED = 32;
 
+    private static final long NS_PER_PAUSE_S = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_PAUSE_S = 10;
+
     private static final ThreadLocal<Backlog> OF_THREAD = ThreadLocal.withInitial(Backlog::new);
 
     private int requests;
@@ -22,8 +26,17 @@ final class Backlog {
         return OF_THREAD.get();
     }
 
-    static Problem refusal() {
-        return new Problem(429, "this node has too many requests waiting, and took nothing of this one");
+    /** A refused body must still be read, so the further behind a node is, the longer it asks senders to stay away. */
+    static Problem refusal(long waitedNs) {
+        long pauseS = Math.max(1, Math.min(MAX_PAUSE_S, (waitedNs - MAX_TURN_NS) / NS_PER_PAUSE_S));
+        return new Problem(
+                429,
+                "this node has too many requests waiting, and took nothing of this one",
+                Map.of("Retry-After", Long.toString(pauseS)));
+    }
+
+    long turnNs(long nowNs) {
+        return nowNs - beganNs;
     }
 
     /** @param thread runs its tasks once it has read every socket that was ready, which ends a turn */
@@ -32,6 +45,6 @@ final class Backlog {
             beganNs = nowNs;
             thread.execute(() -> requests = 0);
         }
-        return requests <= ALWAYS_SERVED || nowNs - beganNs < MAX_TURN_NS;
+        return requests <= ALWAYS_SERVED || turnNs(nowNs) < MAX_TURN_NS;
     }
 }

@@ -48,8 +48,9 @@ final class EventsRoute {
 
     /** Bytes are a poor bound on this queue, since a compressed body holds ten times the work. */
     private CompletableFuture<Response> submitUnlessStale(Request request, long queuedNs) {
-        if (System.nanoTime() - queuedNs > MAX_QUEUED_NS) {
-            throw Backlog.refusal();
+        long waitedNs = System.nanoTime() - queuedNs;
+        if (waitedNs > MAX_QUEUED_NS) {
+            throw Backlog.refusal(waitedNs);
         }
         return submit(request, new Encoder(request.body().length()));
     }

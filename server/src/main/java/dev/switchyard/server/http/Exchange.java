@@ -42,8 +42,10 @@ final class Exchange {
         long declared = HttpUtil.getContentLength(head, 0L);
         try {
             match = router.match(head);
-            if (sendsEvents() && !Backlog.ofThisThread().admits(thread, System.nanoTime())) {
-                throw Backlog.refusal();
+            Backlog backlog = Backlog.ofThisThread();
+            long nowNs = System.nanoTime();
+            if (sendsEvents() && !backlog.admits(thread, nowNs)) {
+                throw Backlog.refusal(backlog.turnNs(nowNs));
             }
             reserve(match, declared);
         } catch (Problem problem) {

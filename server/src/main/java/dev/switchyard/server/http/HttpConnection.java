@@ -44,8 +44,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The watchdog stays on the first thread. */
     private volatile long deadlineNs;
 
-    private @Nullable ScheduledFuture<?> watchdog;
-
     HttpConnection(
             Router router, HttpLimits limits, ByteBudget replies, NodeMetrics metrics, EventLoopGroup ingestLoops) {
         this.ingestLoops = ingestLoops;
@@ -56,7 +54,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
+    public void handlerAdded(ChannelHandlerContext context) {
         allow(limits.idle());
         long periodNs = limits.stall().toNanos() / 4;
         Runnable check = () -> {
@@ -64,7 +62,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 context.close();
             }
         };
-        watchdog = context.executor().scheduleWithFixedDelay(check, periodNs, periodNs, TimeUnit.NANOSECONDS);
+        ScheduledFuture<?> watchdog =
+                context.executor().scheduleWithFixedDelay(check, periodNs, periodNs, TimeUnit.NANOSECONDS);
+        context.channel().closeFuture().addListener(closed -> watchdog.cancel(false));
     }
 
     @Override
@@ -79,9 +79,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (watchdog != null) {
-            watchdog.cancel(false);
-        }
         if (arriving != null) {
             arriving.release();
         }

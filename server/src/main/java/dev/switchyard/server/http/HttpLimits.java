@@ -15,7 +15,9 @@ record HttpLimits(Duration idle, Duration stall, int connections, long ingestByt
 
     static HttpLimits defaults() {
         long share = Math.max(32 * MIB, Math.min(256 * MIB, Runtime.getRuntime().maxMemory() / 8));
+        // More than a core gets through in a fraction of a second would only wait until its senders sent it again.
+        long ingest = Math.min(share, 32 * MIB * Runtime.getRuntime().availableProcessors());
         // Longer than the idle time of common load balancers (60 s), so that they close first.
-        return new HttpLimits(Duration.ofSeconds(120), Duration.ofSeconds(30), 20_000, share, share);
+        return new HttpLimits(Duration.ofSeconds(120), Duration.ofSeconds(30), 20_000, ingest, share);
     }
 }

@@ -8,7 +8,9 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
@@ -19,6 +21,10 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +37,12 @@ final class HttpPort implements AutoCloseable {
     private static final int MAX_LINE_BYTES = 8 * 1024;
 
     private static final int MAX_HEADER_BYTES = 32 * 1024;
+    /** Many, so that a rush waits in a {@link Lobby} and not in the kernel, which serves the oldest first. */
+    private static final int ACCEPTS_PER_TURN = 1024;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Network front = new Network(Math.min(4, Runtime.getRuntime().availableProcessors()));
+    private final Map<EventLoop, Lobby> lobbies = new ConcurrentHashMap<>();
     private final ServerBootstrap bootstrap;
 
     HttpPort(EventLoopGroup loops, @Nullable SslContext tls, Router router, HttpLimits limits, NodeMetrics metrics) {
@@ -42,10 +51,23 @@ final class HttpPort implements AutoCloseable {
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(READ_BYTES);
+        Consumer<SocketChannel> begin = channel -> {
+            if (tls != null) {
+                channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+            }
+            channel.pipeline()
+                    .addLast(new HttpRequestDecoder(decoding), new HttpResponseEncoder())
+                    .addLast(new HttpConnection(router, limits, replies, metrics, loops));
+            channel.config().setAutoRead(true);
+        };
         bootstrap = new ServerBootstrap()
                 .group(front.loops())
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
+                .childOption(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(512, 4096, READ_BYTES))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
@@ -55,15 +77,16 @@ final class HttpPort implements AutoCloseable {
                             return;
                         }
                         channels.add(channel);
-                        if (tls != null) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-                        }
-                        channel.pipeline()
-                                .addLast(new HttpRequestDecoder(decoding), new HttpResponseEncoder())
-                                .addLast(new HttpConnection(router, limits, replies, metrics, loops));
+                        lobbies.computeIfAbsent(channel.eventLoop(), HttpPort::lobby)
+                                .enter(() -> begin.accept(channel), channel::close);
                     }
                 });
         metrics.gauge("switchyard_http_connections", "Open HTTP connections.", () -> Math.max(0, channels.size() - 1));
+    }
+
+    /** A task that is merely queued would run before the next read. */
+    private static Lobby lobby(EventLoop loop) {
+        return new Lobby(task -> loop.schedule(task, 1, TimeUnit.MILLISECONDS), System::nanoTime);
     }
 
     int listen(String host, int port) {

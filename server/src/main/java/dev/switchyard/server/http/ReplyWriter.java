@@ -58,7 +58,7 @@ final class ReplyWriter {
         if (status() == 429 || status() == 503) {
             head.headers().addInt(HttpHeaderNames.RETRY_AFTER, 1);
         }
-        response.headers().forEach(head.headers()::add);
+        response.headers().forEach(head.headers()::set);
         HttpUtil.setKeepAlive(head.headers(), keepAlive ? request.protocolVersion() : HttpVersion.HTTP_1_1, keepAlive);
         context.write(head, context.voidPromise());
         writeFrom(

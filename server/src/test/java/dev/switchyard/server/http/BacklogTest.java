@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
@@ -22,6 +23,16 @@ class BacklogTest {
     @Test
     void aPauseAmongAFewRequestsShedsNone() {
         assertThat(admitted(1, 0) + admitted(10, 100 * Backlog.MAX_TURN_NS)).isEqualTo(11);
+    }
+
+    @Test
+    void sendersAreToldToStayAwayLongerTheFurtherBehindTheNodeIs() {
+        assertThat(LongStream.of(1, 2, 1000)
+                        .mapToObj(turns -> Backlog.refusal(turns * Backlog.MAX_TURN_NS)
+                                .response()
+                                .headers()
+                                .get("Retry-After")))
+                .containsExactly("1", "3", "10");
     }
 
     private long admitted(int requests, long nowNs) {
