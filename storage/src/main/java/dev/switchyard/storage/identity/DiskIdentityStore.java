@@ -184,8 +184,9 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         long first = live.firstSequence();
         return CompletableFuture.runAsync(
                 () -> {
+                    byte[] buffer = new byte[0];
                     for (long i = Math.max(0, checkedUntilSequence.get() - first); i < oldest.size(); i++) {
-                        oldest.get((int) i).verify();
+                        buffer = oldest.get((int) i).verify(buffer);
                     }
                     checkedUntilSequence.accumulateAndGet(first + oldest.size(), Math::max);
                 },

@@ -28,6 +28,7 @@ final class OpenSegment {
     private int[] next = new int[0];
 
     private int hashed;
+    private int lastEnd;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
     private long touched;
@@ -163,16 +164,18 @@ final class OpenSegment {
         return segment;
     }
 
-    /** Keeps the claims, and its arrays unless they were mostly unused. */
+    /** Keeps the claims, and its arrays unless they were mostly unused twice in a row: a generation ends with a small part. */
     void clear() {
         int claims = end - count;
         System.arraycopy(highs, count, highs, 0, claims);
         System.arraycopy(lows, count, lows, 0, claims);
-        if (highs.length > 4 * end + MIN_CAPACITY) {
-            highs = Arrays.copyOf(highs, end + MIN_CAPACITY);
+        int used = Math.max(end, lastEnd);
+        lastEnd = end;
+        if (highs.length > 2 * used + MIN_CAPACITY) {
+            highs = Arrays.copyOf(highs, used + MIN_CAPACITY);
             lows = Arrays.copyOf(lows, highs.length);
         }
-        if (heads.length > 4 * hashed + MIN_CAPACITY) {
+        if (heads.length > (hashed == 0 ? 0 : used) + MIN_CAPACITY) {
             heads = new long[MIN_CAPACITY];
             next = new int[0];
         }

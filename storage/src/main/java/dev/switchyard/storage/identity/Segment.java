@@ -119,9 +119,9 @@ final class Segment {
         return false;
     }
 
-    /** Reads the whole file back, and throws if it is damaged. */
-    void verify() {
-        forEachBlock(0, -1, new byte[0], (bytes, from, entries) -> {});
+    /** Reads the whole file back, and throws if it is damaged. Returns the buffer or a larger one. */
+    byte[] verify(byte[] buffer) {
+        return forEachBlock(0, -1, buffer, (bytes, from, entries) -> {});
     }
 
     /**

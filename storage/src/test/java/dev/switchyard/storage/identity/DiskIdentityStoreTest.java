@@ -51,7 +51,7 @@ class DiskIdentityStoreTest {
                 long last;
                 try (DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, background)) {
                     last = fill(store, 1, 1, 99);
-                    for (long served = 101 * (round + 1); served < 101 * (round + 1) + 90; served++) {
+                    for (long served = 101L * (round + 1); served < 101L * (round + 1) + 90; served++) {
                         store.forget(served);
                     }
                 }
