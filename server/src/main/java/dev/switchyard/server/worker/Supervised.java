@@ -25,8 +25,8 @@ final class Supervised {
     private static final long MAX_PAUSE_MS = 10_000;
 
     final Build build;
-    final Map<Integer, WorkerReport.Stuck> stuck = new ConcurrentHashMap<>();
 
+    private final Map<Integer, WorkerReport.Stuck> stuck = new ConcurrentHashMap<>();
     private final Lane lane;
     private final Settings settings;
     private final ClusterLink link;
@@ -36,6 +36,9 @@ final class Supervised {
     private long pauseMs;
     private long startAtMs = Long.MIN_VALUE;
     private volatile @Nullable WorkerProcess process;
+    /** The lane's process from before a patch. It computes until this one is ready, which takes seconds on a busy core. */
+    private volatile @Nullable WorkerProcess predecessor;
+
     private volatile @Nullable String loadError;
     private final AtomicInteger crashes = new AtomicInteger();
 
@@ -45,6 +48,31 @@ final class Supervised {
         this.settings = settings;
         this.link = link;
         this.onReady = onReady;
+    }
+
+    /**
+     * Stops the lane's earlier build when this one has loaded or failed. One that is stuck stops at once, and so does a
+     * shadow, whose totals would count against the new build.
+     */
+    void succeed(Supervised earlier) {
+        predecessor = earlier.stuck.isEmpty() && !lane.shadow() ? earlier.loaded() : null;
+        if (predecessor == null) {
+            earlier.stop();
+        }
+    }
+
+    private void stopPredecessor() {
+        WorkerProcess old = predecessor;
+        predecessor = null;
+        if (old != null) {
+            old.close();
+        }
+    }
+
+    void setStuck(int partition, WorkerReport.@Nullable Stuck event) {
+        if (predecessor == null) {
+            stuck.compute(partition, (key, before) -> event);
+        }
     }
 
     void look(long nowMs) {
@@ -87,9 +115,10 @@ final class Supervised {
             WorkerProcess started =
                     new WorkerProcess(lane.toString(), settings, build, jar == null ? null : jar.join());
             process = started;
-            started.ready().thenRun(onReady);
+            started.ready().whenComplete((ready, failure) -> stopPredecessor()).thenRun(onReady);
         } catch (IOException | CompletionException e) {
             LOG.warn("Could not start the worker of {}: {}", lane, e.toString());
+            stopPredecessor();
             pause(nowMs);
         }
         jar = null;
@@ -103,12 +132,17 @@ final class Supervised {
 
     @Nullable
     WorkerProcess ready() {
+        WorkerProcess old = predecessor;
+        return old != null && old.isReady() ? old : loaded();
+    }
+
+    private @Nullable WorkerProcess loaded() {
         WorkerProcess running = process;
         return running != null && running.isReady() ? running : null;
     }
 
     WorkerReport report() {
-        WorkerProcess running = ready();
+        WorkerProcess running = predecessor == null ? loaded() : null;
         double busyShare = running == null ? 0 : running.busyShare();
         return new WorkerReport(
                 lane,
@@ -121,6 +155,7 @@ final class Supervised {
     }
 
     void stop() {
+        stopPredecessor();
         WorkerProcess running = process;
         if (running != null) {
             running.close();

@@ -45,7 +45,7 @@ public final class Workers implements AutoCloseable {
     public void setStuck(Lane lane, int partition, WorkerReport.@Nullable Stuck stuck) {
         Supervised supervised = lanes.get(lane);
         if (supervised != null) {
-            supervised.stuck.compute(partition, (key, before) -> stuck);
+            supervised.setStuck(partition, stuck);
         }
     }
 
@@ -67,9 +67,14 @@ public final class Workers implements AutoCloseable {
             }
         });
         lanes.forEach((lane, supervised) -> {
-            if (!supervised.build.equals(wanted.get(lane))) {
+            Build build = wanted.get(lane);
+            if (build == null) {
                 lanes.remove(lane);
                 supervised.stop();
+            } else if (!build.equals(supervised.build)) {
+                Supervised patched = new Supervised(lane, build, settings, link, onReady);
+                patched.succeed(supervised);
+                lanes.put(lane, patched);
             }
         });
         wanted.forEach((lane, build) -> lanes.computeIfAbsent(

@@ -1,0 +1,52 @@
+package dev.switchyard.server.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.server.control.ClusterLink;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+
+class SupervisedTest {
+    private final Semaphore ready = new Semaphore(0);
+
+    @Test
+    void aPatchedLaneKeepsItsOldWorkerUntilTheNewOneIsReady() throws InterruptedException {
+        Supervised old = stock("old");
+        Supervised patched = stock("patched");
+        try {
+            old.look(0);
+            ready.acquire();
+            WorkerProcess oldProcess = old.ready();
+
+            patched.succeed(old);
+            assertThat(patched.ready()).isNotNull().isSameAs(oldProcess);
+            assertThat(patched.report().ready()).isFalse();
+
+            patched.look(0);
+            ready.acquire();
+            assertThat(patched.ready()).isNotNull().isNotSameAs(oldProcess);
+            assertThat(patched.report().ready()).isTrue();
+            while (old.ready() != null) {
+                Thread.sleep(5);
+            }
+        } finally {
+            old.stop();
+            patched.stop();
+        }
+    }
+
+    private Supervised stock(String build) {
+        ClusterLink unused = (ClusterLink) Proxy.newProxyInstance(
+                ClusterLink.class.getClassLoader(), new Class<?>[] {ClusterLink.class}, (proxy, method, arguments) -> {
+                    throw new UnsupportedOperationException("the stock job needs no jar");
+                });
+        Settings settings = Settings.of(List.of(60L), 900, 300, 2, 1);
+        return new Supervised(Lane.owner("v1"), new Build(build, null, Map.of()), settings, unused, ready::release);
+    }
+}
