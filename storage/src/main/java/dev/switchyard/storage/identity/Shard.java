@@ -45,7 +45,7 @@ final class Shard implements AutoCloseable {
         }
         long expected = storeEntries / COUNT;
         try {
-            shard.tables.add(new TagTable(Math.max(LEAST_TABLE_ENTRIES, expected + expected / 7), firstSequence));
+            shard.tables.add(new TagTable(Math.max(LEAST_TABLE_ENTRIES, expected + expected / 8), firstSequence));
             Slice slice = new Slice();
             Lines batch = new Lines();
             for (int i = 0; i < segments.size() && !cancelled.getAsBoolean(); i++) {
@@ -116,7 +116,7 @@ final class Shard implements AutoCloseable {
     long excess(long storeEntries) {
         long expected = storeEntries / COUNT;
         return tables.stream().mapToLong(TagTable::capacity).sum()
-                - (expected + expected / 5 + 2 * LEAST_TABLE_ENTRIES);
+                - (expected + expected / 6 + LEAST_TABLE_ENTRIES * 5 / 4);
     }
 
     List<TagTable> tables() {
