@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,10 +55,7 @@ public final class LoadCommand implements Subcommand {
             description = "What a version multiplies values by, if it is deployed after the start.")
     private Map<String, BigDecimal> scales = new HashMap<>();
 
-    @Option(
-            names = "--prefix",
-            paramLabel = "NAME",
-            description = "Of the tenants' names. Default: one made from the time.")
+    @Option(names = "--prefix", paramLabel = "NAME", description = "Of the tenants' names. Default: a random one.")
     private @Nullable String prefix;
 
     @Option(
@@ -80,7 +78,7 @@ public final class LoadCommand implements Subcommand {
     @Override
     public Integer call() throws InterruptedException {
         String name = Objects.requireNonNullElse(
-                prefix, "t" + Long.toString(System.currentTimeMillis() / 100 % 2_176_782_336L, 36));
+                prefix, "t" + Long.toString(ThreadLocalRandom.current().nextLong(2_176_782_336L), 36));
         LoadPlan plan = options.plan(shape -> plan(shape.prefix(name)));
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
         try (Load load = Load.start(cluster.endpoint(), plan)) {

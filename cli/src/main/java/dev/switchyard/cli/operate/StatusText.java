@@ -30,7 +30,10 @@ final class StatusText {
                                         .collect(Collectors.joining(",")),
                                 Durations.format(settings.latenessS()),
                                 Durations.format(settings.graceS()),
-                                Text.count(settings.partitions(), "partition"))
+                                Text.count(settings.partitions(), "partition")
+                                        + (settings.ledgerShards() == 1
+                                                ? ""
+                                                : ", " + settings.ledgerShards() + " ledger shards"))
                 + versions(status)
                 + (ramp == null ? "" : "\n" + RampText.headline(ramp))
                 + "\n" + nodes(status)
