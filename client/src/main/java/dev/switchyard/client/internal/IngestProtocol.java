@@ -17,6 +17,8 @@ public final class IngestProtocol {
     public static final int COLLECT = 63;
     /** On the peer port only: replies with some of the events that the node refused as too late. */
     public static final int LIST_LATE = 64;
+    /** On the peer port only: as {@link #SUBMIT}, but the node passes each run on to its leader. */
+    public static final int RELAY = 65;
 
     /** How long a node holds a {@link #WATCH} while nothing changes. */
     public static final Duration WATCH_HOLD = Duration.ofSeconds(10);

@@ -24,7 +24,7 @@ final class Intake {
         this.maxBytes = maxBytes;
     }
 
-    /** Copies in a share, or leaves all of it unknown. The router's count of bytes has it already. */
+    /** Copies in a share, or leaves all of it unknown. The router's count of bytes has it already. A share that fits in one chunk is never cut, which a relay relies on. */
     void add(Split split, int share, long nowMs) {
         int from = split.firstSlot(share);
         int end = split.endSlot(share);
@@ -37,7 +37,7 @@ final class Intake {
         }
         heldBytes += bytes;
         Chunk chunk = chunks.peekLast();
-        if (chunk == null || nowMs - chunk.createdMs > MAX_OPEN_MS) {
+        if (chunk == null || nowMs - chunk.createdMs > MAX_OPEN_MS || chunk.size() + bytes > Chunk.MAX_BYTES) {
             chunk = open(nowMs, Math.max(bytes, usualBytes + usualBytes / 4) + MIN_CAPACITY);
         }
         while (from < end) {

@@ -16,8 +16,14 @@ public final class RpcCarrier implements Carrier {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final Rpc rpc;
+    private final int method;
 
     public RpcCarrier(Rpc rpc) {
+        this(rpc, IngestProtocol.SUBMIT);
+    }
+
+    public RpcCarrier(Rpc rpc, int method) {
+        this.method = method;
         this.rpc = rpc;
     }
 
@@ -25,7 +31,7 @@ public final class RpcCarrier implements Carrier {
     public List<CompletableFuture<Verdicts>> carry(String address, List<Run> runs) {
         List<CompletableFuture<Verdicts>> results =
                 runs.stream().map(run -> new CompletableFuture<Verdicts>()).toList();
-        rpc.call(address, IngestProtocol.SUBMIT, TIMEOUT, Run.encode(runs))
+        rpc.call(address, method, TIMEOUT, Run.encode(runs))
                 .thenAccept(reply -> distribute(address, Answers.decode(reply), results))
                 .exceptionally(failure -> fail(results, failure));
         return results;

@@ -40,14 +40,20 @@ public final class Ingest implements AutoCloseable {
 
     private static final long MAX_GATEWAY_BYTES = 256L << 20;
     private static final long MAX_LATE_BYTES = 512L << 20;
+    /** In a larger cluster, a gateway sends through a {@link Relay}. */
+    private static final int MOST_DIRECT_NODES = Integer.getInteger("switchyard.mostDirectNodes", 256);
 
     private final ScheduledExecutorService loop = Loops.start("ingest");
     private final ClusterLink link;
     private final LeaderScout scout;
     private final Submissions submissions;
-    private final Router router;
+    private final PartitionIngress local;
+    private final Relay relay;
+    private final Router toLeaders;
+    private final Router toRelays;
     private final LateKeeper lateKeeper;
     private final LateListing lateListing;
+    private volatile boolean large;
 
     /** @param replicas the status of each replica on this node */
     public Ingest(
@@ -62,22 +68,29 @@ public final class Ingest implements AutoCloseable {
         scout = new LeaderScout(config, link, replicas);
         lateKeeper = new LateKeeper(config.data().resolve("late"), MAX_LATE_BYTES);
         lateListing = new LateListing(peers, link::members);
-        submissions = new Submissions(lateKeeper.around(ingress), settings.partitions(), loop);
-        Carrier remote = new RpcCarrier(peers);
+        int partitions = settings.partitions();
+        submissions = new Submissions(partitions, loop);
+        local = lateKeeper.around(ingress);
         String self = config.self().peerAddress();
-        long maxBytes = Math.min(MAX_GATEWAY_BYTES, Runtime.getRuntime().maxMemory() / 16);
-        router = new Router(
-                settings.partitions(),
+        RoutingPolicy policy = RoutingPolicy.forGateway(
+                GATEWAY_PATIENCE,
+                Math.min(MAX_GATEWAY_BYTES, Runtime.getRuntime().maxMemory() / 16));
+        toLeaders =
+                new Router(partitions, settings.spread(), leaders, carrier(self, local, new RpcCarrier(peers)), policy);
+        relay = new Relay(toLeaders);
+        toRelays = new Router(
+                partitions,
                 settings.spread(),
-                leaders,
-                (address, runs) -> address.equals(self) ? submissions.judge(runs) : remote.carry(address, runs),
-                RoutingPolicy.forGateway(GATEWAY_PATIENCE, maxBytes));
+                Relay.chosenBy(self, partitions, leaders),
+                carrier(self, relay, new RpcCarrier(peers, IngestProtocol.RELAY)),
+                policy);
     }
 
     /** Starts answering. The client port must admit only what {@link #admits} does. */
     public void serve(RpcRegistry clientPort, RpcRegistry peerPort) {
         serve(clientPort, Member::clientAddress);
         serve(peerPort, Member::peerAddress);
+        peerPort.register(IngestProtocol.RELAY, request -> submissions.submit(relay, request));
         lateKeeper.serve(peerPort);
         loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
     }
@@ -89,7 +102,7 @@ public final class Ingest implements AutoCloseable {
     }
 
     public Gateway gateway() {
-        return (events, count) -> router.submit(events, count, Map.of());
+        return (events, count) -> (large ? toRelays : toLeaders).submit(events, count, Map.of());
     }
 
     public LateListing lateEvents() {
@@ -98,19 +111,24 @@ public final class Ingest implements AutoCloseable {
 
     /** The bytes of events that the gateway holds while they await verdicts. */
     public long gatewayBytes() {
-        return router.heldBytes();
+        return toLeaders.heldBytes() + toRelays.heldBytes();
     }
 
     @Override
     public void close() {
-        router.close();
+        toRelays.close();
+        toLeaders.close();
         loop.shutdownNow();
         lateKeeper.close();
     }
 
+    private Carrier carrier(String self, PartitionIngress here, Carrier elsewhere) {
+        return (address, runs) -> address.equals(self) ? submissions.judge(here, runs) : elsewhere.carry(address, runs);
+    }
+
     private void serve(RpcRegistry port, Function<Member, String> address) {
         scout.serve(port, address);
-        port.register(IngestProtocol.SUBMIT, submissions::submit);
+        port.register(IngestProtocol.SUBMIT, request -> submissions.submit(local, request));
         port.register(IngestProtocol.COLLECT, submissions::collect);
     }
 
@@ -118,6 +136,7 @@ public final class Ingest implements AutoCloseable {
     private void look() {
         try {
             scout.look();
+            large = link.members().size() > MOST_DIRECT_NODES;
         } catch (RuntimeException e) {
             LOG.warn("Could not read the replicas' status", e);
         }

@@ -18,28 +18,26 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Serves {@link IngestProtocol#SUBMIT} and {@link IngestProtocol#COLLECT}. */
+/** Serves {@link IngestProtocol#SUBMIT}, {@link IngestProtocol#RELAY} and {@link IngestProtocol#COLLECT}. */
 final class Submissions {
     /** How long finished runs wait for the others of their request. */
     private static final long HOLD_MS = 200;
 
     private static final long TICKET_LIFE_MS = 15_000;
 
-    private final PartitionIngress ingress;
     private final int partitions;
     private final ScheduledExecutorService loop;
     private final Map<Long, List<CompletableFuture<Verdicts>>> tickets = new ConcurrentHashMap<>();
     /** Random, so that no ticket is guessed, or is good again after a restart. */
     private final SecureRandom random = new SecureRandom();
 
-    Submissions(PartitionIngress ingress, int partitions, ScheduledExecutorService loop) {
-        this.ingress = ingress;
+    Submissions(int partitions, ScheduledExecutorService loop) {
         this.partitions = partitions;
         this.loop = loop;
     }
 
-    CompletableFuture<Bytes> submit(Bytes request) {
-        return answer(judge(Run.decode(request)));
+    CompletableFuture<Bytes> submit(PartitionIngress ingress, Bytes request) {
+        return answer(judge(ingress, Run.decode(request)));
     }
 
     CompletableFuture<Bytes> collect(Bytes request) {
@@ -51,7 +49,7 @@ final class Submissions {
         return answer(runs);
     }
 
-    List<CompletableFuture<Verdicts>> judge(List<Run> runs) {
+    List<CompletableFuture<Verdicts>> judge(PartitionIngress ingress, List<Run> runs) {
         return runs.stream()
                 .map(run -> run.partition() < partitions && run.events().length() <= EventFormat.MAX_RUN_BYTES
                         ? ingress.submit(run.partition(), run.events())

@@ -1,0 +1,62 @@
+package dev.switchyard.server.ingest;
+
+import dev.switchyard.client.BatchResult;
+import dev.switchyard.client.internal.Leaders;
+import dev.switchyard.client.internal.PartitionIngress;
+import dev.switchyard.client.internal.Router;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The middle step in a large cluster, where a gateway that called every leader would send an event or two in each call.
+ * A gateway sends all its events for a block of partitions to one node, which gathers them with other gateways' and calls
+ * that block's leaders. That node is the leader of one of the block's partitions, so an election replaces a dead one.
+ */
+final class Relay implements PartitionIngress {
+    private static final int BLOCK_PARTITIONS = 64;
+    /** More would spread a block's load further, and gather less. */
+    private static final int RELAYS_PER_BLOCK = 8;
+
+    private final Router toLeaders;
+
+    /** @param toLeaders must not resend what a leader has looked at, so that a run is judged at one log time */
+    Relay(Router toLeaders) {
+        this.toLeaders = toLeaders;
+    }
+
+    /** Names, in place of each partition's leader, the relay that this gateway uses for it. */
+    static Leaders chosenBy(String gateway, int partitions, Leaders leaders) {
+        int choice = Math.floorMod(gateway.hashCode(), RELAYS_PER_BLOCK);
+        return partition -> {
+            int first = partition.value() / BLOCK_PARTITIONS * BLOCK_PARTITIONS;
+            int size = Math.min(BLOCK_PARTITIONS, partitions - first);
+            return leaders.leader(GroupId.partition(first + choice * size / RELAYS_PER_BLOCK));
+        };
+    }
+
+    /** The run is one chunk of another router, which this one therefore keeps whole. */
+    @Override
+    public CompletableFuture<Verdicts> submit(int partition, Bytes events) {
+        int count = 0;
+        for (EventReader event = new EventReader(events); event.next(); ) {
+            count++;
+        }
+        return toLeaders.submit(events, count, Map.of()).thenApply(Relay::verdicts);
+    }
+
+    private static Verdicts verdicts(BatchResult result) {
+        if (result.verdict(0) == Verdict.UNKNOWN && !result.wasInDoubt(0)) {
+            return Verdicts.of(result.overloaded() ? Verdicts.Outcome.OVERLOADED : Verdicts.Outcome.NOT_LEADER);
+        }
+        byte[] codes = new byte[result.size()];
+        for (int event = 0; event < codes.length; event++) {
+            codes[event] = result.verdict(event).code();
+        }
+        return new Verdicts(Verdicts.Outcome.JUDGED, result.loggedAtS(0), codes);
+    }
+}
