@@ -69,3 +69,32 @@ reading: same events accepted, same fields, same `rest`. It runs 20,000 seeded e
   that they are handed as bytes, and treating it as opaque would accept the event and bill zero.
 - A repeated key is refused at any depth. Readers disagree on which one wins, and a bill should not depend on that.
 - Fractions of a nanosecond are dropped, not rounded, so `59.9999999999` stays in its minute.
+
+## Stencils
+
+Decoding was still a quarter of a node's CPU over HTTP, and most of it went on keys, commas and constants that a sender
+never changes. So the decoder now cuts a *stencil* from an event that the parser has accepted: its text with the values taken
+out. A later event is compared with it 16 bytes at a time, and only its values are checked, by the parser's own routines.
+Whatever differs goes to the parser, which alone refuses events. Nothing is built in about order or spacing.
+
+`cloudevents-decoder/StyleCost.java`, ns for each event, one run each on a busy machine where runs differ by a quarter. The
+styles copy each sender's key order and spacing.
+
+| events written | parser alone, two runs | first stencil | kept |
+| --- | --- | --- | --- |
+| as the load generator does | 396, 301 | 261 | 218 |
+| as `json.dumps` does | 351, 401 | 275 | 224 |
+| in two SDK-like orders | 381 to 397 | 262 | 216 |
+| in 4 forms, mixed | 392, 389 | 302 | 313 |
+| in 20 forms, mixed | 395, 386 | 433 | 399 |
+| with keys shuffled in each | 483, 374 | 483 | 370 |
+| with an escape in each | 661, 713 | 529 | 602 |
+
+The first stencil looped over each stretch's words and switched on each value's role. I expected it to cut two thirds, and it
+cut one. The kept one compares two masked words with no loop, finds all the values first and reads them afterwards, and reads
+digits eight at a time. In a process that sees only one style it takes 134 ns.
+
+A stencil that fails late costs more than it could save, so each thread keeps a credit, which fits earn and misses spend.
+Without credit it tries none until its next cut, one event in 64.
+
+The fuzzer holds stencils to the same tree reading as the parser.

@@ -51,7 +51,7 @@ The router works in rounds, and sends one request to each node in a round. Both 
 | by the last round | 48, 200 | 697 | 1.43 µs | 45 ms |
 
 The second was kept: the ack has 250 ms to spend, and every request also costs its receiver. The gap stops growing at
-100 ms, so past about 100 nodes the requests grow again, to 10,000 a second at 1,000 nodes. That size was not run.
+100 ms, so past about 100 nodes the requests grow again, to 10,000 a second at 1,000 nodes. At that size gateways use a [relay](relay.md).
 
 Sharing a request would tie every partition in it to the slowest. So a node replies after 200 ms with what it has and a
 ticket for the rest.
@@ -73,3 +73,15 @@ With `ClientCost.java` flat out, 40,000 tenants drawn evenly, 3 nodes and 24 par
 The largest share of a batch's profile is the line that first reads each event's `Series`, presumably a cache miss;
 hashing and copying are far behind. Single events pay for a future each and two hand-offs between threads. Pooling them
 in a hidden batch should be cheaper, but was not built: each result would then wait for its batch's slowest partition.
+
+## Who copies events into chunks
+
+At first each submitting thread did, under a lock for each partition. With 200 partitions a request of 1,000 events took 200
+locks and 400 atomic updates, on cache lines that other cores had just written, and routing cost more than decoding JSON: 6.6%
+of a node's samples against 4.3%. Now the submitter sorts its run by partition and queues it once, and the router's thread
+copies whole shares. That is one more copy of each byte, and a full partition is refused a round later. With requests of 1 to
+100 events, routing fell from 7.4% of the samples to 4.9%.
+
+Small requests also wake a network thread each. `routing-and-failover/paced-reads.patch` makes each thread rest 4 ms between
+turns. With 4,000 connections it saved 1.1% of the samples in `select` and spent 1.6% on resting, so it was dropped. What is left
+there is mostly the kernel: one read and one write for each request.

@@ -1,0 +1,49 @@
+# Fan-out: a subset of gateways, or a relay step
+
+## The problem
+
+A request of mixed tenants touches partitions everywhere. A router's rounds are at most 100 ms apart, so a gateway in a
+cluster of 1,000 makes up to 10,000 calls a second, however few events it has.
+
+## A subset of gateways, which was the wrong guess
+
+`routing-and-failover/FanOut.java` runs one router against mock nodes on loopback. Cores are the gateway's, without JSON.
+
+| nodes | 20,000 events/s | 400,000 events/s | 1,000,000 events/s | calls/s |
+| --- | --- | --- | --- | --- |
+| 48 | 0.03 | 0.17 | 0.22 | 800 |
+| 200 | 0.06 | 0.18 | 0.25 | 1,800 to 2,000 |
+| 1,000 | 0.18 | 0.37 | 0.40 | 8,200 to 9,500 |
+
+At 1,000 nodes a call cost its receiver 13 to 17 µs. So 50 gateways of 400,000 events/s each looked enough for 20M, with
+nothing to build.
+
+Real machines said otherwise. On 940 one-core VMs, 128 gateways were offered 10,000 events/s each in requests of 100. They
+carried 0.83M of 1.28M events/s, and a request took 1.8 s. Each reached about 620 leaders, and a small packet costs 100 to
+200 µs in those machines' tunnels, about ten times the mock's price. The cost follows the number of leaders, so fewer
+gateways would each have been as overloaded. At 200 machines, 8 such gateways held, with a p99 of 200 to 300 ms.
+
+A longer gap between rounds was dropped on paper: 2,000 calls a second would need rounds half a second apart.
+
+## The relay
+
+Past 256 nodes a gateway sends each block of 64 partitions to one node, which passes the runs to its own router.
+
+| 1,000 nodes, 2,000 partitions, calls in a round | direct | relayed |
+| --- | --- | --- |
+| From a gateway | up to 1,000 | 32 |
+| From each of 256 relays | | up to 64 |
+| To a leader | one for each gateway | up to 16 |
+
+These are counts, not measurements. The relay is the leader of one of eight partitions in the block, chosen by the gateway's
+address. That needed no new way to detect failure: the directory reports the election, and the router takes its runs back as
+it does from any old leader.
+
+A verdict carries one log time for a whole run, so a router no longer cuts a share that fits in one chunk. A relay says "not
+taken" only of a run that no leader has looked at, so an HTTP client is still never told `duplicate` for an event it sent once.
+
+The price is a second round of up to 100 ms and a second trip for each byte. And while the chosen partition cannot elect a
+leader, an eighth of the gateways lose its whole block. That is why small clusters go direct.
+
+Forced on with `-Dswitchyard.mostDirectNodes=0`, four nodes with 70 partitions took 200,000 events/s in requests of 100, with a
+median ack of 98 ms. Killing one cost a gap of 1.3 s, and every total was exact.
