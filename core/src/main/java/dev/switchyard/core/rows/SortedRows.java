@@ -14,6 +14,8 @@ public final class SortedRows {
     /** Each takes 9 bits, which leaves room for the end of a name below every byte. */
     private static final int LETTERS = 4;
 
+    private static final int PREFETCH = 64;
+    private static final int USUAL_ROW_BYTES = 32;
     private static final int LETTER_BITS = 9;
     private static final int END_OF_TENANT = 1;
     private static final int ROW_BITS = Long.SIZE - 1 - LETTERS * LETTER_BITS;
@@ -27,6 +29,8 @@ public final class SortedRows {
     private int size;
     /** Some letters, above the row's number. */
     private final long[] order;
+    /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
+    int touched;
 
     public SortedRows(List<Bytes> blocks) {
         all = blocks.size() == 1 ? blocks.get(0) : join(blocks);
@@ -92,7 +96,24 @@ public final class SortedRows {
         return new RowReader(all);
     }
 
+    /** Quickest when called in order. */
     public RowReader moveTo(int index, RowReader row) {
-        return row.moveTo(starts[(int) (order[index] & ROW_MASK)]);
+        if (index % PREFETCH == 0) {
+            prefetch(index, Math.min(size, index + PREFETCH));
+        }
+        return row.moveTo(startOf(index));
+    }
+
+    /** Loads that do not depend on each other overlap, while reading the rows would wait for memory at each. */
+    private void prefetch(int from, int until) {
+        int sum = 0;
+        for (int i = from; i < until; i++) {
+            sum += all.array()[startOf(i)] + all.array()[Math.min(all.end() - 1, startOf(i) + USUAL_ROW_BYTES)];
+        }
+        touched = sum;
+    }
+
+    private int startOf(int index) {
+        return starts[(int) (order[index] & ROW_MASK)];
     }
 }
