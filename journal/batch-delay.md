@@ -25,7 +25,7 @@ Flat out on the same VM, 20 ms cost 1.79 and 60 ms cost 1.67.
 
 ## Chosen
 
-50 ms, growing by 5 ms for each partition past ten that a node leads, up to 150 ms. A batch of 1 MiB leaves at once. 100 ms
+50 ms, growing by 5 ms for each partition past ten that a node leads, up to 125 ms. A batch of 1 MiB leaves at once. 100 ms
 is cheaper and meets the target too, but a producer that waits for each answer could then send only ten requests a second.
 
 The client and the HTTP gateway used to send a round of requests every 4 ms. Against a 50 ms delay that bought little, so
@@ -43,4 +43,39 @@ is made of something else. What was found:
 - **Trims.** Every replica checksummed, synced and deleted files at the same tick. Each now waits a random part of the flush
   interval. That went in with other changes, and its own effect was not measured.
 
-Every partition still closes its generation of identities and starts its numbering of names again at the same tick.
+Every leader still closes its generation of identities and starts its numbering of names again at the same tick.
+
+## 200 partitions: taking turns
+
+With 200 partitions the ack p99 was 282 ms. A kernel profile of a node, at 1M events/s, put 23% in Ratis's log writers (13% in
+`fdatasync`, under 3% writing the inode) and 20% in three threads that mostly pass an entry along. The sparse file was a suspect,
+but writing zeros ahead would double the bytes to save those 3%.
+
+| Change | Effect |
+| --- | --- |
+| A follower's log writer sends the reply itself | One thread fewer for each replica; it had 4.4% of the CPU |
+| A partition's follower applies every 600 ms, in turns | Appliers from 11.1% to 8.1%; followers no longer all seal identities at one tick |
+| An answer that cannot move the commit index wakes nobody | Ratis's leader thread from 4.7% to 3.6% |
+| A leader slows down after two slow commits, not one | One pause no longer doubles the next wait; not measured alone |
+
+The larger cause was the tick. It reached every partition at once and restarted every delay, so all 600 replicas synced in the same
+instant, seven times a second. From 16 leaders on, a node now gives its partitions turns, and a tick leaves with the next batch.
+
+`bench --partitions 200 --rate 2000000 --windows 10s,20s --warm-up 35s --seconds 15`, on 16 cores of a quiet 32-core VM, with
+the changes above in every run. One run each.
+
+| Turns | Delay, ms | CPU-s per million | Ack p50, ms | p99 | Longest gap | Final, worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 150 | 3.84 | 218 | 4,143 (its host was short of CPU) | 355 | 125 |
+| 1, so all together | 150 | 3.57 | 180 | 316 | 199 | 235 |
+| none | 111 | 3.85 | 140 | 223 | 205 | 102 |
+| 7 | 150 | 3.44 | 172 | 245 | 76 | 207 |
+| 4 | 150 | 3.12 | 170 | 228 | 106 | 219 |
+| **4** | **125** | 3.19 | 146 | 219 | 101 | 167 |
+
+I expected turns to cost CPU, since fewer messages share a write, and they saved some. They cost up to one delay in the time to
+final, and the ledger gets a node's commits in four requests instead of one. With few leaders they would only make a request wait
+for its last partition, so there are none.
+
+The cost is still about twice that of 6 partitions. One log for all of a node's replicas would leave one sync for each turn, but
+needs a second copy of every byte or a log store of our own under Ratis. It was not built.

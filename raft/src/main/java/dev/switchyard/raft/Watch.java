@@ -24,7 +24,8 @@ final class Watch {
     private static final int SILENT_TICKS_TO_STAND = 5;
 
     private static final int TICKS_BETWEEN_APPLIES = 3;
-    private static final int SLOW_DISK_TICKS = 10;
+    private static final int SLOW_DISK_TICKS = 3;
+    private static final int SLOW_DISK_STRIKES = 7;
     private static final int QUICK_ROUNDS = 25;
     private static final int TICKS_BETWEEN_SLOW_ROUNDS = 5;
 
@@ -40,6 +41,7 @@ final class Watch {
     private long ticks;
     private long heardNs;
     private int silentTicks;
+    private int slowDiskStrikes;
 
     Watch(Engine engine) {
         this.engine = engine;
@@ -54,6 +56,7 @@ final class Watch {
             handOverIfDiskIsSlow();
         } else {
             recentlyHeld.clear();
+            slowDiskStrikes = 0;
             standIfLeaderIsSilent();
         }
         forgetEntries();
@@ -144,8 +147,8 @@ final class Watch {
     }
 
     /**
-     * Ratis commits nothing that the leader has not synced itself, so its disk alone could hold up the group. It makes way
-     * once all its followers have been that many ticks ahead of it.
+     * Ratis commits nothing that the leader has not synced itself, so its disk alone could hold up the group. Each tick at
+     * which all its followers are well ahead of it is a strike, and each other tick takes one back.
      */
     private void handOverIfDiskIsSlow() {
         Optional<Appender> slowest = engine.appenders().stream()
@@ -154,8 +157,11 @@ final class Watch {
             return;
         }
         recentlyHeld.addLast(slowest.get().getFollower().getMatchIndex());
-        if (recentlyHeld.size() > SLOW_DISK_TICKS
-                && engine.division().getRaftLog().getFlushIndex() < recentlyHeld.removeFirst()) {
+        boolean behind = recentlyHeld.size() > SLOW_DISK_TICKS
+                && engine.division().getRaftLog().getFlushIndex() < recentlyHeld.removeFirst();
+        slowDiskStrikes = Math.max(0, slowDiskStrikes + (behind ? 1 : -1));
+        if (slowDiskStrikes >= SLOW_DISK_STRIKES) {
+            slowDiskStrikes = SLOW_DISK_STRIKES;
             stepDown(ReplicaId.of(slowest.get().getFollowerId()));
         }
     }

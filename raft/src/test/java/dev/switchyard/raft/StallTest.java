@@ -48,6 +48,25 @@ class StallTest {
     }
 
     @Test
+    void leaderWhoseEverySyncIsSlowHandsOver() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            ListMachine slow = hosts.machine(hosts.leader());
+            LogFolder disk = engine(hosts, hosts.leader()).stored().recent();
+            await("it gives way", () -> {
+                synchronized (disk) {
+                    slow.replica.append(ListMachine.entry("slow", 0));
+                    Hosts.sleep(1_700);
+                }
+                return !slow.leading;
+            });
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
     void closingWaitsForACloseThatRatisHasBegunItself() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
             hosts.append(1, 100);

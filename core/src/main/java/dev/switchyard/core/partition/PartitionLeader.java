@@ -49,6 +49,7 @@ public final class PartitionLeader {
     private long commitMs;
 
     private long earlierCommitMs;
+    private long tickDueMs = Long.MAX_VALUE;
 
     private long timeS;
     private long epoch;
@@ -85,10 +86,9 @@ public final class PartitionLeader {
     /**
      * Appends what is due. Call it after anything that changes the timeline or the log, and when the returned time comes.
      *
-     * @param lingerMs the least time between two batches that are not full, since an entry costs far more than a byte
      * @return the monotonic time by which to call again
      */
-    public long poll(Timeline timeline, long lingerMs, long nowMs) {
+    public long poll(Timeline timeline, Cadence cadence, long nowMs) {
         expire(nowMs);
         if (admission == null) {
             if (!resigned && nowMs >= barrierDueMs) {
@@ -96,20 +96,24 @@ public final class PartitionLeader {
             }
             return nowMs + BARRIER_RETRY_MS;
         }
-        // Only full batches queue up. Ticks and small batches wait for the last of their kind and grow meanwhile,
-        // so a log that is slow is given fewer entries, not more.
-        if (timeline.timeS() > timeS && applied.timeS() == timeS) {
-            append(admission, timeline.after(timeS, epoch), nowMs);
-        }
         if (inFlight.isEmpty() && commitMs < 0) {
             commitMs = nowMs - lastAppendMs;
         }
+        // Only full batches queue up. Ticks and small batches wait for the last of their kind and grow meanwhile,
+        // so a log that is slow is given fewer entries, not more.
+        boolean ticks = timeline.timeS() > timeS && applied.timeS() == timeS;
+        tickDueMs = ticks ? Math.min(tickDueMs, cadence.tickDueMs(nowMs)) : Long.MAX_VALUE;
         // A log that is slow twice in a row is short of CPU or disk, so small batches leave it idle for half the time.
-        long pauseMs = Math.max(lingerMs, 2 * Math.min(commitMs, earlierCommitMs));
-        if (draft.isAwaited() && inFlight.isEmpty() && nowMs - lastAppendMs >= pauseMs) {
-            append(admission, null, nowMs);
+        long batchDueMs = draft.isAwaited() && inFlight.isEmpty()
+                ? cadence.batchDueMs(lastAppendMs, 2 * Math.min(commitMs, earlierCommitMs))
+                : Long.MAX_VALUE;
+        long dueMs = Math.min(tickDueMs, batchDueMs);
+        if (nowMs >= dueMs) {
+            append(admission, ticks ? timeline.after(timeS, epoch) : null, nowMs);
+            tickDueMs = Long.MAX_VALUE;
+            dueMs = Long.MAX_VALUE;
         }
-        return draft.isAwaited() && inFlight.isEmpty() ? lastAppendMs + pauseMs : nowMs + ANSWER_WITHIN_MS / 4;
+        return Math.min(dueMs, nowMs + ANSWER_WITHIN_MS / 4);
     }
 
     /** Lets every replica drop the log before this time. The next batch carries it. */

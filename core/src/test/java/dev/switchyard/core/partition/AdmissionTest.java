@@ -171,7 +171,7 @@ class AdmissionTest {
     }
 
     private void settle() {
-        for (leader.poll(timeline, 0, 0); !unapplied.isEmpty(); leader.poll(timeline, 0, 0)) {
+        for (leader.poll(timeline, Cadence.of(0), 0); !unapplied.isEmpty(); leader.poll(timeline, Cadence.of(0), 0)) {
             Bytes entry = unapplied.remove();
             follower.apply(follower.index() + 1, entry);
             state.apply(state.index() + 1, entry);

@@ -60,7 +60,7 @@ final class Leadership implements CommitSender.Subscriber {
             return;
         }
         long nowMs = Loop.nowMs();
-        long dueMs = leader.poll(node.timeline().get(), node.lingerMs(), nowMs);
+        long dueMs = leader.poll(node.timeline().get(), node.cadence(partition), nowMs);
         if (dueMs < timerAtMs) {
             if (timer != null) {
                 timer.cancel(false);

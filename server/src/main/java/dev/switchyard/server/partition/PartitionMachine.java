@@ -101,7 +101,10 @@ final class PartitionMachine implements ReplicatedMachine {
 
     private void bookmarkIfDue(Open current) {
         Bookmark bookmark = current.state.takeBookmark();
-        if (bookmark != null) {
+        // A snapshot that is only a few flushes old does as well.
+        if (bookmark != null
+                && current.state.timeS() - current.state.oldestS()
+                        > 3 * node.settings().flushS()) {
             soon(node.settings().flushS() * 1000 / 5, () -> {
                 Set<Long> wanted = current.state.checkpointIndexes();
                 // A replay passes many in a moment, and keeps few of them.

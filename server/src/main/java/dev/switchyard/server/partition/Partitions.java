@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.client.internal.PartitionIngress;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
@@ -38,7 +39,9 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     private static final long ENTRIES_PER_S = Long.getLong("switchyard.entriesPerSecond", 200);
 
     private static final long LEAST_LINGER_MS = Long.getLong("switchyard.leastLingerMs", 50);
-    private static final long MOST_LINGER_MS = Long.getLong("switchyard.mostLingerMs", 150);
+    private static final long MOST_LINGER_MS = Long.getLong("switchyard.mostLingerMs", 125);
+    private static final int LEADERS_FOR_TURNS = 16;
+    private static final int TURNS = 4;
 
     /** What every partition on a node uses. */
     record Shared(
@@ -51,8 +54,12 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             Executor readers,
             Executor background,
             AtomicInteger leading) {
-        long lingerMs() {
-            return Math.max(LEAST_LINGER_MS, Math.min(MOST_LINGER_MS, leading.get() * 1000L / ENTRIES_PER_S));
+        Cadence cadence(int partition) {
+            long lingerMs = Math.max(LEAST_LINGER_MS, Math.min(MOST_LINGER_MS, leading.get() * 1000L / ENTRIES_PER_S));
+            // A request waits for its last partition, so turns pay only where syncs would otherwise queue.
+            return leading.get() < LEADERS_FOR_TURNS || lingerMs == 0
+                    ? Cadence.of(lingerMs)
+                    : new Cadence(lingerMs, partition % TURNS * lingerMs / TURNS);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.switchyard.core.Log;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.ledger.Cursors;
+import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
@@ -106,7 +107,8 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     }
 
     private void poll() {
-        long dueMs = leader == null ? Long.MAX_VALUE : leader.poll(node.timeline(), LINGER_MS, world.nowMs());
+        long dueMs =
+                leader == null ? Long.MAX_VALUE : leader.poll(node.timeline(), Cadence.of(LINGER_MS), world.nowMs());
         if (dueMs < timerAtMs) {
             timerAtMs = dueMs;
             machine.after(dueMs - world.nowMs(), () -> {
