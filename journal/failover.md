@@ -50,5 +50,9 @@ A node now gets leaders only when its workers have loaded, and a round at most d
 first 5 s after a flush, and not in the 5 s before a window closes. A drain or a full disk waits for none of this. The price
 is that 16 leaders take about 50 s to return, where they took 6 to 10.
 
+It is not always enough. A later run with 6 partitions, on a build whose one-core nodes use G1, had no gap over 1.3 s and no window
+over 0.9 s late, but acks queued for up to 2.7 s while two leaders came back, 3 s apart. One partition there is 150,000 events/s. On nine
+one-core machines at 2M events/s, the handover back held acks for 1.1 to 2.0 s.
+
 Running made-up events through a new JVM was considered and not built. It would add to the start, and teach the compiler
 the wrong branches.
