@@ -99,6 +99,31 @@ with "not a valid Routing". The ledger's stored form had changed in between, and
 were right to stop, but 12 minutes of faults ran against a dead ledger, and count for nothing. No release had the old
 form, so nothing was changed. The data folder that is now kept as a test fixture is there to catch the next one.
 
+## A node that was catching up ran out of heap, again and again
+
+This and the next entries come from nine one-core machines with 4 GiB each, TLS, 18 partitions, `5s,30s` windows and 3 minutes of
+log, at 1.5M to 2M events/s. At 2M the nodes of release 0.1.0 were 60 to 80% busy. Earlier runs on such machines had 100,000.
+
+A node that had been down for 3 to 10 s died of `OutOfMemoryError` about 20 s after its start. Each death left it more to catch
+up: one node died twice, and another three times before the next fault. When all nine lost power, the same replay stayed
+under about 300 MB, so the backlog was to blame and not the replay. I suspected Ratis's disk queue, at 128 MB for each group. A class
+histogram refuted that: it showed 5,231 log entries in 973 MB, and at most 8 writes waiting. They were in the segment cache.
+A follower drops a segment that it has not applied only when it finds no applied one to drop, and during a replay it always does.
+
+At 3f08497 four such restarts passed. A wiped disk and a disk 4.5 minutes old did not: those nodes died four and five times,
+and were current after 193 and 218 s. I took no histogram of that build.
+
+## A patch made windows late
+
+Windows were up to 4.9 s late with no fault near. I looked for long pauses, and found none over 110 ms. Each of the six
+cases that I looked up in the record fell inside a `patch`, which stopped the old worker before the new JVM had started on the busy core. Commit
+7093564 keeps the old worker until then.
+
+## Two loads took each other's events for their own
+
+Two `load` commands that one script started reported millions of wrong verdicts. Both had made the same prefix from the time,
+and had the same seed, so the cluster rightly answered `duplicate`. The prefix is random since 1518fea.
+
 ## Mistakes in the checker
 
 - It took every command with an epoch in its reply for a step or a rollback, and so failed each `ramp start`, whose
@@ -109,12 +134,25 @@ form, so nothing was changed. The data folder that is now kept as a test fixture
   run's readers were done, and the next record holds exactly those commands. A cluster takes one run at a time.
 - My script wiped a disk only if `status` said `caught_up`, and otherwise did nothing, silently. The first 28 minutes on
   separate machines therefore had no wiped or restored disk, apart from one destroyed machine.
+- Its successor took a failed `status` call for `caught_up`, because jq 1.6 exits 0 on empty input. So one disk was rolled back
+  while another was still being rebuilt, which no promise covers. It stopped acks for 39 s, and lost nothing.
+- It did not check the feed of changes, `Retry-After`, that a ramp has one candidate, or that a higher step keeps a lower one's
+  buckets. It does now, and found none of them broken.
 
-## What is still slow
+## What the faults cost
 
-The last runs, on commit 657a8df, broke no promise. They left these unexplained or unfixed:
+On the nine machines above, 45 minutes of faults broke no promise: 26 on release 0.1.0, 6 in a node-by-node upgrade from it with
+its own Java client, and 13 at 3f08497. Traffic between the machines went through tunnels that used their cores, and the operator was
+ramping, rolling back and patching throughout.
 
-- On four machines at 1.15M events/s, a window was 5.1 to 5.2 s late twice, each time about 20 s after an immediate
-  restart. The timing fits the handover to a cold node, but I did not trace it.
-- On nine one-core machines, one restarted node took 23 to 36 s to catch up. After all lost power, acks stopped for 44 s
-  and a window was 116 s late.
+| | Release 0.1.0 | 3f08497, at 2M events/s |
+| --- | --- | --- |
+| Longest wait for an ack when one machine is killed or frozen | 1.7 s | 2.2 s |
+| The same when leaders move back to it | 1.9 s | 1.3 s |
+| From a restart after power loss until current | 31 to 36 s at 2M, or a loop of deaths | 24 to 37 s |
+| The same in the upgrade | | 19 to 63 s |
+| The same with a wiped or old disk | 54 and 76 s at 1.5M | 193 and 218 s |
+| All nine lose power: wait for an ack, and latest window | 34 s and 34 s | 29 s and 83 s |
+| One disk at 20 operations a second: the same | 3.4 s and 15 s | 3.6 s and 2.2 s |
+
+With 150 to 200 ms of delay on one node of release 0.1.0, it stayed a leader, and the whole load fell from 1.5M to 1.15M events/s.
