@@ -92,8 +92,7 @@ final class Appender extends LogAppenderBase {
         if (!isRunning() || term != leaderTerm) {
             return CompletableFuture.completedFuture(false);
         }
-        openHeartbeats++;
-        return send(follower.getNextIndex(), List.of())
+        return heartbeat()
                 .handle((reply, failure) -> reply instanceof AppendEntriesReplyProto answer
                         && answer.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER);
     }
@@ -116,13 +115,17 @@ final class Appender extends LogAppenderBase {
         if (!isRunning() || openHeartbeats > Peers.PROMPT.toMillis() / RatisSettings.TICK_MS) {
             return;
         }
+        heartbeat();
+    }
+
+    private CompletableFuture<?> heartbeat() {
         if (!sendingEntries && !isInLog(follower.getNextIndex())) {
             // The follower holds our snapshot only if it has the entry that the snapshot ends with.
             follower.setNextIndex(engine.snapshots().last().index() + 1);
             probing = true;
         }
         openHeartbeats++;
-        send(follower.getNextIndex(), List.of());
+        return send(follower.getNextIndex(), List.of());
     }
 
     @Override

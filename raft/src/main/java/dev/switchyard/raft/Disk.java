@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps that make a change to a folder survive a power cut. */
 public final class Disk {
-    private static final int FORMAT = 1;
+    /** Records are the same in both. Format 2 keeps release 0.1.0 away from a log that may be partly archived. */
+    private static final int FORMAT = 2;
 
     private Disk() {}
 
@@ -54,7 +55,7 @@ public final class Disk {
     /** Stores a value as one line of format and checksum, and one of JSON. */
     static void writeRecord(Path file, Object value) throws IOException {
         String json = new String(Json.encode(value).copy(), UTF_8);
-        replace(file, Bytes.of((headingOf(json) + "\n" + json).getBytes(UTF_8)));
+        replace(file, Bytes.of((headingOf(FORMAT, json) + "\n" + json).getBytes(UTF_8)));
     }
 
     /** Null if the file is missing or damaged. */
@@ -63,19 +64,22 @@ public final class Disk {
             return null;
         }
         String[] lines = new String(Files.readAllBytes(file), UTF_8).split("\n", 2);
-        if (lines.length == 2 && lines[0].equals(headingOf(lines[1]))) {
-            return Json.decode(Bytes.of(lines[1].getBytes(UTF_8)), type);
-        }
-        for (int later = FORMAT + 1; lines.length == 2 && later < 100; later++) {
-            if (lines[0].equals(headingOf(later, lines[1]))) {
-                throw new IOException(file + " has format " + later + "; this release reads format " + FORMAT);
+        for (int format = 1; lines.length == 2 && format < 100; format++) {
+            if (lines[0].equals(headingOf(format, lines[1]))) {
+                if (format > FORMAT) {
+                    throw new IOException(file + " has format " + format + "; this release reads up to " + FORMAT);
+                }
+                return Json.decode(Bytes.of(lines[1].getBytes(UTF_8)), type);
             }
         }
         return null;
     }
 
-    private static String headingOf(String json) {
-        return headingOf(FORMAT, json);
+    /** Writes a record again if it has an earlier format. */
+    static void upgradeRecord(Path file, Object value) throws IOException {
+        if (!Files.readString(file).startsWith("format " + FORMAT + " ")) {
+            writeRecord(file, value);
+        }
     }
 
     private static String headingOf(int format, String json) {

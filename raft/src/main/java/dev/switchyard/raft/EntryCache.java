@@ -2,6 +2,7 @@ package dev.switchyard.raft;
 
 import java.lang.reflect.Method;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
@@ -19,10 +20,14 @@ final class EntryCache {
     private final Method get;
     private final Method remove;
     private final Object removal;
+    private final Object transactions;
+    private final Method removeTransaction;
     private long forgottenThrough;
 
-    EntryCache(RaftLog log) throws ReflectiveOperationException {
-        this.log = log;
+    EntryCache(RaftServer.Division division) throws ReflectiveOperationException {
+        log = division.getRaftLog();
+        transactions = RatisInternals.read(division, "transactionManager");
+        removeTransaction = RatisInternals.method(transactions.getClass(), "remove", TermIndex.class);
         Class<?> operation = Class.forName(LogSegment.class.getName() + "$Op");
         cache = RatisInternals.read(log, "cache");
         segmentOf = RatisInternals.method(SegmentedRaftLogCache.class, "getSegment", long.class);
@@ -55,6 +60,8 @@ final class EntryCache {
             Object segment = RatisInternals.call(segmentOf, cache, index);
             if (key != null && segment != null) {
                 RatisInternals.call(remove, segment, key, removal);
+                // A follower also wraps each entry in a transaction as it arrives. The applier makes one if it is gone.
+                RatisInternals.call(removeTransaction, transactions, key);
             }
         }
     }

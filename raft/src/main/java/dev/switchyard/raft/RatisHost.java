@@ -128,6 +128,7 @@ public final class RatisHost implements ReplicaHost {
         if (tombstone != null && (identity == null || tombstone.excludes(identity.id()))) {
             folder.bury(tombstone);
         } else if (identity != null) {
+            folder.barEarlierReleases(identity);
             openLater(add(folder, identity));
         }
     }

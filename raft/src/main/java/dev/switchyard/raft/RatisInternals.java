@@ -37,7 +37,7 @@ final class RatisInternals {
             Field pool = field(division, "serverExecutor");
             pool.set(division, new Shortcut((ExecutorService) pool.get(division), inline));
             changeToCandidate = method(division.getClass(), "changeToCandidate", boolean.class);
-            entries = new EntryCache(division.getRaftLog());
+            entries = new EntryCache(division);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("This is not the release of Ratis that Switchyard was built for", e);
         }

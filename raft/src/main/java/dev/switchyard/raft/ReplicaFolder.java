@@ -32,6 +32,11 @@ record ReplicaFolder(Path path, GroupId group) {
         Disk.writeRecord(path.resolve("identity"), identity);
     }
 
+    /** An earlier release would take the log's archived part for lost, and so drop the rest. */
+    void barEarlierReleases(Identity identity) throws IOException {
+        Disk.upgradeRecord(path.resolve("identity"), identity);
+    }
+
     void bury(Report successors) throws IOException {
         Disk.writeRecord(path.resolve("tombstone"), successors);
         Files.deleteIfExists(path.resolve("identity"));

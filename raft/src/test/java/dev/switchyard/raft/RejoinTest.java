@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +109,26 @@ class RejoinTest {
             hosts.start("c").found(hosts.group, ABC);
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void wipedFollowerCatchesUpFromASnapshotWhileTheLeaderAnswersReads() throws IOException {
+        ScheduledExecutorService reader = Executors.newSingleThreadScheduledExecutor();
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(20, 200_000);
+            hosts.assertAllHeldBy(ABC);
+            ABC.forEach(name -> hosts.machine(name).trimKeeping(3).join());
+            Replica leader = hosts.machine(hosts.leader()).replica;
+            String wiped = hosts.followers().get(0);
+            hosts.stop(wiped);
+            hosts.wipe(wiped);
+            reader.scheduleWithFixedDelay(leader::confirmLeading, 0, 20, TimeUnit.MILLISECONDS);
+            hosts.start(wiped).rejoin(hosts.group, ABC);
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+        } finally {
+            reader.shutdownNow();
         }
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -93,7 +94,7 @@ class StallTest {
     }
 
     @Test
-    void neitherABacklogNorAppliedEntriesStayOnTheHeap() throws IOException {
+    void neitherABacklogNorAppliedEntriesStayOnTheHeap() throws IOException, ReflectiveOperationException {
         try (Hosts hosts = new Hosts(root).found()) {
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABC);
@@ -108,6 +109,10 @@ class StallTest {
                 assertThat(cachedEntries(behind))
                         .as("the file being applied and the open one, of five entries each")
                         .isLessThanOrEqualTo(10);
+                Object transactions = RatisInternals.read(behind.division(), "transactionManager");
+                assertThat((Map<?, ?>) RatisInternals.read(transactions, "contexts"))
+                        .as("each holds its entry")
+                        .hasSizeLessThanOrEqualTo(10);
             }
             hosts.assertAllHeldBy(ABC);
             ABC.forEach(each -> await(each + " caches nothing", () -> cachedEntries(engine(hosts, each)) == 0));

@@ -41,6 +41,10 @@ class StoredFormatsTest {
                     .containsOnly("duplicate");
             assertSealedAsRecorded(user);
             expected.get("unsealed").forEachEntry((path, batches) -> assertCounted(user, path, batches.asInt()));
+            assertThat(cluster.dir().resolve("node-1/logs/partition-0/identity"))
+                    .as("release 0.1 refuses it from now on")
+                    .content()
+                    .startsWith("format 2 ");
         }
     }
 
