@@ -100,6 +100,7 @@ class StallTest {
             hosts.assertAllHeldBy(ABC);
             String name = hosts.followers().get(0);
             Engine behind = engine(hosts, name);
+            await("only the backlog is counted", () -> cachedEntries(behind) == 0);
             synchronized (hosts.machine(name)) {
                 hosts.append(60, 200_000);
                 long last = engine(hosts, hosts.leader()).last().index();
