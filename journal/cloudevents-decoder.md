@@ -98,3 +98,19 @@ A stencil that fails late costs more than it could save, so each thread keeps a 
 Without credit it tries none until its next cut, one event in 64.
 
 The fuzzer holds stencils to the same tree reading as the parser.
+
+### What the whole cluster gained
+
+`bench --via http --windows 10s,20s --seconds 15`, flat out on 8 cores, in alternate runs. "After" has stencils, decoding on the
+network thread and the [router's single owner](routing-and-failover.md#who-copies-events-into-chunks), and nothing else. The Java
+client cost 0.69 there.
+
+| CPU-s for a million events | before | after | cut in the part above 0.69 |
+| --- | --- | --- | --- |
+| 1,000 events a request | 1.61, 1.58, 1.49 | 1.37, 1.39, 1.36 | 24% |
+| `--connections 4000 --batch 1-100` | 2.40, 2.42 | 2.27, 2.29 | 8% |
+
+The aim was a third, and was missed. Shares of a profile had promised about 30% for small requests, and the totals did not bear
+that out. On a slower, fully loaded machine the medians of three runs went from 4.57 to 3.95 and from 6.67 to 5.97, both over the
+target of 3. Part of the difference is not HTTP's: the generator's JSON events carry 31 bytes of `data` into the log, and its
+binary events carry none. Untried: a native transport, reusing body buffers, and a shorter reply for a batch that is all accepted.

@@ -46,4 +46,5 @@ The price is a second round of up to 100 ms and a second trip for each byte. And
 leader, an eighth of the gateways lose its whole block. That is why small clusters go direct.
 
 Forced on with `-Dswitchyard.mostDirectNodes=0`, four nodes with 70 partitions took 200,000 events/s in requests of 100, with a
-median ack of 98 ms. Killing one cost a gap of 1.3 s, and every total was exact.
+median ack of 98 ms. Killing one cost a gap of 1.3 s, and every total was exact. `chaos` with kills, freezes and cuts kept every promise
+that way too.
