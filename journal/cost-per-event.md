@@ -38,8 +38,33 @@ background threads of the store took 11% of the nodes' CPU for those 20 s, again
 - **Three partitions instead of six**: 1.20 to 1.10, but the ratio went from 3.11 to 3.21.
 - **A longer warm-up**, which was expected to show a much lower steady cost: ratio 3.08 after 170 s, with that shrink in it.
 
+## A second pass
+
+The aim was another 25%. It reached 8% on the default load, and 11 to 18% on others. These are alternate runs of
+`bench --windows 10s,20s` on 8 cores of a faster but busy machine, where Flink on heap cost 3.03 in one run. "Before" is `498ed37`.
+"After" also has that period's changes to the log, which no longer keeps entries on the heap.
+
+| Load | Before | After | The generator, before and after |
+| --- | --- | --- | --- |
+| Flat out | 0.590, 0.595 | 0.545, 0.546 | 0.21, 0.20 |
+| `--huge 30 --late 30` | 0.634 | 0.564 | 0.23, 0.21 |
+| `--tenants 400000` | 0.870 | 0.741 | 0.33, 0.31 |
+| `--lateness 2m --rate 2000000`, settled, side by side on 4 cores each | 0.904 | 0.744 | 0.27, 0.25 |
+| `--lateness 2m --rate 4000000`, still growing | 0.854 | 0.689 | 0.27, 0.22, so this gain may be all the machine's |
+
+| Change | Share of the profile |
+| --- | --- |
+| Shared memory in place of the pipe to workers | On the node, 2.7% to 0.7%; the worker's reading thread now takes 0.9% |
+| A leader's unapplied identities wait in the store's open segment, not in tables of their own | 6% to about 3% |
+| [A sharded index](identity-growth.md) | Inserts and table clearing 7.3% to 4%, but look-ups 3% to 6%: it was built for memory |
+| A cache of sources in front of their keyed hashes | With `Arrays.equals`, 2.5% to 2.3%. Comparing by words took its main method from 1.9% to under 0.7%. |
+
+The guess that the index held most of the gain was wrong: a random line costs 14 ns however it is arranged, and an event needs four.
+Followers that index late and in larger batches gain only when a batch has several entries for each line. At 15 minutes of lateness
+that is tens of millions a partition, too many to index after an election, so it was not built.
+
 ## What is left
 
-The profile is flat; [performance](../docs/performance.md#where-the-cpu-goes) has it. The next steps would be shared memory in place
-of the pipes to workers (7%), a log that bypasses the page cache, and fewer thread hand-offs inside Ratis. None was built. At 2M
-events/s the cost is 1.59, not 1.10, because about 1.3 cores go on entries, commits, reads and compiling, whatever the rate.
+The profile is flat. Fingerprints take 4 to 5% on three replicas, and their hash is part of the stored format. The kernel spends 4% clearing pages
+for the page cache, which a log that bypasses it would partly save. The compiler takes 6 to 9% of a one-minute run, mostly on Ratis. At 2M
+events/s an event costs 60% more than flat out, because entries, commits, reads and compiling take the same whatever the rate.

@@ -36,7 +36,8 @@ costs a look-up 14 ns. At 60 million, its first horizon was 200 ns against 126. 
 when the machine was quieter.
 
 Filling 14 slots with larger steps then gave the same CPU and 0.15 bytes less. In the cluster above, the node showed 5.75 bytes at 28 million
-and 5.3 to 5.6 from there to 248 million, with the table being built counted. The benchmark, which feeds a store up to 30 million a second,
+and 5.3 to 5.6 from there to 248 million, with the table being built counted. At 2M events/s and 2 minutes of lateness it settled at 5.5 to 5.6, where the doubling
+index still had 8.4 to 8.6. Six stores of a million each showed 6.8. The benchmark, which feeds a store up to 30 million a second,
 still saw moments of 6.0 to 6.1 before the last tightening of the spare room.
 
 With 4 generations to a horizon, as in a default `bench`, a quarter of the store expires at once. The mean is then 6.0 to 6.6 and

@@ -67,7 +67,7 @@ store, and comparing momentary sizes would start a rebuild at every swing.
 In a profile of three real nodes at 1.5M events/s, with 15 s of `lateness` on an overloaded machine, the store took 14.5%
 of the nodes' CPU: `find` 6.1%, `add` 5.0%, writing files 1.8% and merging tables 1.1%.
 
-Later, in a whole cluster, huge pages did seem to help, and merges proved too eager: see [cost per event](cost-per-event.md).
+The doubling was later replaced by [small steps in shards](identity-growth.md). In a whole cluster, huge pages did seem to help, and merges proved too eager: see [cost per event](cost-per-event.md).
 
 ## Not built
 
