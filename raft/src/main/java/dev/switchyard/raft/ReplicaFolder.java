@@ -44,11 +44,16 @@ record ReplicaFolder(Path path, GroupId group) {
         deleteData();
     }
 
+    /** A snapshot may still be arriving in a folder. Renamed first, it gets no new files while it is emptied. */
     private void deleteData() throws IOException {
-        Disk.delete(storage());
-        Disk.delete(snapshots());
-        Disk.delete(archive());
-        Disk.delete(bookmarks());
+        Path discarded = path.resolve("discarded");
+        Disk.delete(discarded);
+        for (Path folder : List.of(storage(), snapshots(), archive(), bookmarks())) {
+            if (Files.exists(folder)) {
+                Files.move(folder, discarded);
+                Disk.delete(discarded);
+            }
+        }
     }
 
     Path archive() {

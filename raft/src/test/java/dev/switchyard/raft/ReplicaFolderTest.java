@@ -1,0 +1,43 @@
+package dev.switchyard.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.protocol.GroupId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaFolderTest {
+    private static final int MOST_FILES = 50_000;
+
+    @Test
+    void aReplicaIsRemovedWhileASnapshotIsStillArriving(@TempDir Path root) throws IOException {
+        ReplicaFolder folder = new ReplicaFolder(root, GroupId.partition(0));
+        Path draft = Files.createDirectories(folder.snapshots().resolve("draft/files"));
+        CompletableFuture<Integer> copied = CompletableFuture.supplyAsync(() -> fill(draft));
+        Hosts.await("files are arriving", () -> Files.exists(draft.resolve("ids-2000")));
+        Report successors = new Report(null, 1, Position.START, List.of(new ReplicaId("b", 0)), 0);
+
+        folder.bury(successors);
+
+        copied.join();
+        assertThat(Disk.list(root)).containsExactly(root.resolve("tombstone"));
+        assertThat(folder.tombstone()).isEqualTo(successors);
+    }
+
+    private static int fill(Path draft) {
+        int files = 0;
+        try {
+            for (; files < MOST_FILES; files++) {
+                Files.createFile(draft.resolve("ids-" + files));
+            }
+        } catch (IOException folderIsGone) {
+            return files;
+        }
+        return files;
+    }
+}
