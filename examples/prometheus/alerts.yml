@@ -65,7 +65,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Senders are being told to come back later. Their events turn late if this lasts."
-          action: "Add nodes, or free disk."
+          action: "Add nodes or memory, or free disk."
+      - alert: SwitchyardMemoryFilling
+        expr: switchyard_identities / switchyard_identities_limit > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has little memory left for identities. At the limit, its partitions refuse ingest."
+          action: "Add nodes or memory. Leave room for the replicas of a machine that fails."
       - alert: SwitchyardClockOffset
         expr: max by (job, node) (abs(switchyard_clock_offset_seconds)) > 1
         for: 5m

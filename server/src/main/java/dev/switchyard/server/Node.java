@@ -23,6 +23,7 @@ import dev.switchyard.server.metrics.FinalityProbe;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.runtime.DiskSpace;
+import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.transport.Network;
@@ -90,12 +91,15 @@ public final class Node implements AutoCloseable {
         LeaderCaller caller = keep(new LeaderCaller(rpc, config));
         RemoteLedger ledger = new RemoteLedger(settings, caller, pool);
         Workers workers = keep(new Workers(settings));
-        DiskSpace disk = new DiskSpace(config.data(), keep(new Loop("disk")));
-        ControlPlane control = keep(
-                new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, disk::isLow));
+        Loop watcher = keep(new Loop("room"));
+        DiskSpace disk = new DiskSpace(config.data(), watcher);
+        IdentityRoom memory = new IdentityRoom();
+        ControlPlane control = keep(new ControlPlane(
+                config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, disk::isLow, memory::isFull));
         CommitSender sender = keep(new CommitSender(ledger));
         Partitions partitions =
                 keep(new Partitions(config.data().resolve("identities"), config, control, wall, disk, workers, sender));
+        watcher.every(200, () -> memory.look(partitions.identities()));
         LedgerService ledgerService = new LedgerService(config.data(), config.charter(), pool, ledger, peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, pool);
         audits.serve(peerPort, partitions);
@@ -115,7 +119,7 @@ public final class Node implements AutoCloseable {
                                 : ledgerService.machine(group, replica, control)));
 
         NodeMetrics metrics = new NodeMetrics();
-        addGauges(metrics, disk, partitions);
+        addGauges(metrics, disk, memory, partitions);
         Supplier<List<ReplicaStatus>> statuses =
                 () -> host.replicas().values().stream().map(Replica::status).toList();
         Ingest ingest =
@@ -157,7 +161,7 @@ public final class Node implements AutoCloseable {
         return 2 + 3 * charter.settings().partitions() / charter.founders().size();
     }
 
-    private static void addGauges(NodeMetrics metrics, DiskSpace disk, Partitions partitions) {
+    private static void addGauges(NodeMetrics metrics, DiskSpace disk, IdentityRoom memory, Partitions partitions) {
         metrics.gauge("switchyard_disk_free_bytes", "Free space under the data folder.", disk::freeBytes);
         metrics.gauge("switchyard_disk_total_bytes", "Size of the data folder's disk.", disk::totalBytes);
         metrics.gauge(
@@ -170,6 +174,7 @@ public final class Node implements AutoCloseable {
                 "switchyard_identities", "Identities that this node's replicas remember.", partitions::identities);
         metrics.gauge(
                 "switchyard_identity_memory_bytes", "Memory that those identities take.", partitions::identityBytes);
+        metrics.gauge("switchyard_identities_limit", "How many identities it has memory for.", memory::limit);
     }
 
     private <T extends AutoCloseable> T keep(T part) {

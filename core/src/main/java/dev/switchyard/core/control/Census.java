@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes have lately said of themselves. It is not replicated: a new leader starts with none. Times are monotonic. */
@@ -16,6 +18,7 @@ public final class Census {
 
     private final long startedMs;
     private final Map<String, Heard> heard = new LinkedHashMap<>();
+    private final Set<String> full = new TreeSet<>();
 
     record Heard(Heartbeat beat, Map<GroupId, ReplicaStatus> replicas, long atMs, long upSinceMs) {
         long clockOffsetMs() {
@@ -35,6 +38,16 @@ public final class Census {
         beat.replicas().forEach(replica -> replicas.put(replica.group(), replica));
         Heard before = up(beat.member().name(), nowMs);
         heard.put(beat.member().name(), new Heard(beat, replicas, nowMs, before == null ? nowMs : before.upSinceMs()));
+        if (beat.memoryFull()) {
+            full.add(beat.member().name());
+        } else {
+            full.remove(beat.member().name());
+        }
+    }
+
+    /** The nodes that are up and have no memory for more identities. */
+    List<String> full(long nowMs) {
+        return full.stream().filter(node -> up(node, nowMs) != null).toList();
     }
 
     /** Null if the node is down. */

@@ -125,6 +125,11 @@ public final class ControlLeader {
         return Objects.requireNonNullElse(errands.remove(node), List.of());
     }
 
+    /** A partition takes no events while it has a replica on one of these, since a follower remembers them too. */
+    public List<String> fullNodes(long nowMs) {
+        return census.full(nowMs);
+    }
+
     /** Needed every second while there is a plan, and just before {@code retire} and {@link #status}. */
     public void observe(LedgerSummary summary, long nowMs) {
         ledger = summary;

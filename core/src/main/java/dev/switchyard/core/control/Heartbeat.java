@@ -10,6 +10,7 @@ import java.util.List;
  * @param wallMs its wall clock
  * @param configRevision that of its copy
  * @param diskLow whether its partitions refuse events for lack of room
+ * @param memoryFull whether it has no memory for more identities
  */
 public record Heartbeat(
         Member member,
@@ -17,10 +18,11 @@ public record Heartbeat(
         long configRevision,
         List<ReplicaStatus> replicas,
         List<WorkerReport> workers,
-        boolean diskLow) {
-    /** Of a node with room on its disk. */
+        boolean diskLow,
+        boolean memoryFull) {
+    /** Of a node with room. */
     public Heartbeat(
             Member member, long wallMs, long configRevision, List<ReplicaStatus> replicas, List<WorkerReport> workers) {
-        this(member, wallMs, configRevision, replicas, workers, false);
+        this(member, wallMs, configRevision, replicas, workers, false, false);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -42,8 +43,9 @@ final class ReplicaBalancer {
         this.census = census;
         this.nowMs = nowMs;
         leaders = census.leaders(nowMs);
+        Set<String> full = Set.copyOf(census.full(nowMs));
         takers = roster.members().stream()
-                .filter(node -> takesWork(roster, census, node.name(), nowMs))
+                .filter(node -> takesWork(roster, census, node.name(), nowMs) && !full.contains(node.name()))
                 .toList();
         searchesLeft = NODES_WEIGHED_IN_A_ROUND / Math.max(1, takers.size());
         for (GroupId group : roster.placement().keySet()) {

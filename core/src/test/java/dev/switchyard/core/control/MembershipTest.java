@@ -103,6 +103,21 @@ class MembershipTest {
     }
 
     @Test
+    void aDeadNodesReplicasWaitForANodeWithMemoryForThem() {
+        Rig rig = new Rig(Rig.members(4, 0), 8);
+        rig.fullMemories.addAll(rig.nodes.keySet());
+        rig.run(5);
+        var held = rig.state.roster().groupsOn("n0");
+        rig.down.add("n0");
+        rig.run(120);
+        assertThat(rig.leader.fullNodes(rig.nowMs)).containsExactly("n1", "n2", "n3");
+        assertThat(rig.state.roster().groupsOn("n0")).isNotEmpty().isEqualTo(held);
+        rig.fullMemories.clear();
+        rig.runUntil(() -> rig.state.roster().groupsOn("n0").isEmpty());
+        assertThat(rig.leader.fullNodes(rig.nowMs)).isEmpty();
+    }
+
+    @Test
     void aNodeIsHandedNoLeaderUntilAllItsReplicasHaveCaughtUp() {
         Rig rig = new Rig();
         rig.done(new Command.Drain("n0"));

@@ -42,6 +42,7 @@ final class Rig {
     final Charter charter;
     final Map<String, Member> nodes = new TreeMap<>();
     final Set<String> lowDisks = new HashSet<>();
+    final Set<String> fullMemories = new HashSet<>();
     final Set<String> behindInLedger = new HashSet<>();
     final Set<String> down = new HashSet<>();
     final Map<String, Long> skewMs = new HashMap<>();
@@ -216,7 +217,8 @@ final class Rig {
                                 state.config().revision(),
                                 statuses.getOrDefault(name, List.of()),
                                 workers(name),
-                                lowDisks.contains(name)),
+                                lowDisks.contains(name),
+                                fullMemories.contains(name)),
                         nowMs);
                 for (Errand errand : leader.takeErrands(name)) {
                     replicas.compute(

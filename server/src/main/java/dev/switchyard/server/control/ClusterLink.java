@@ -27,6 +27,9 @@ public interface ClusterLink {
     /** Where each group's replicas should be, by node name. */
     Map<GroupId, List<String>> placement();
 
+    /** Whether a node with a replica of the group has no memory for more identities. */
+    boolean isOnFullNode(GroupId group);
+
     /** What a token allows; null if it is unknown or revoked. */
     @Nullable
     Grant authenticate(String token);

@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -79,7 +80,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
             LedgerClient ledger,
             LongSupplier wallMs,
             Supplier<List<WorkerReport>> workers,
-            BooleanSupplier diskLow)
+            BooleanSupplier diskLow,
+            BooleanSupplier memoryFull)
             throws IOException {
         this.config = config;
         this.rpc = rpc;
@@ -87,7 +89,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         this.ledger = ledger;
         folder = new ControlFolder(config);
         copy = new ViewCopy(config.charter(), folder.view(), disk);
-        steward = new Steward(config, copy, wallMs, workers, diskLow);
+        steward = new Steward(config, copy, wallMs, workers, diskLow, memoryFull);
         poller = new Poller(config, rpc, copy, steward);
         jars = new Jars(folder.jars(), caller, disk);
         register(peers);
@@ -149,6 +151,12 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public Map<GroupId, List<String>> placement() {
         return Collections.unmodifiableMap(copy.get().roster().placement());
+    }
+
+    @Override
+    public boolean isOnFullNode(GroupId group) {
+        Set<String> full = poller.fullNodes();
+        return !full.isEmpty() && copy.get().roster().nodesOf(group).stream().anyMatch(full::contains);
     }
 
     @Override

@@ -48,6 +48,7 @@ final class Poller implements AutoCloseable {
     private @Nullable String leader;
     private @Nullable String objection;
     private volatile long heardMs = -LATE_MS;
+    private volatile Set<String> fullNodes = Set.of();
     private long searchAtMs;
     private long peekAtMs;
 
@@ -65,6 +66,11 @@ final class Poller implements AutoCloseable {
     /** For how long no tick has come from a leader. */
     long quietMs() {
         return Loops.nowMs() - heardMs;
+    }
+
+    /** The nodes without memory for more identities, as the leader last said. */
+    Set<String> fullNodes() {
+        return fullNodes;
     }
 
     /** Asks a few other nodes for their copies, and completes when each has answered or failed. */
@@ -139,6 +145,7 @@ final class Poller implements AutoCloseable {
         if (address.equals(leader)) {
             poll(address);
             steward.run(List.of(in.getJson(Errand[].class)));
+            fullNodes = in.hasMore() ? Set.of(in.getJson(String[].class)) : Set.of();
         }
     }
 

@@ -35,6 +35,7 @@ final class Steward {
     private final LongSupplier wallMs;
     private final Supplier<List<WorkerReport>> workers;
     private final BooleanSupplier diskLow;
+    private final BooleanSupplier memoryFull;
     private final Set<GroupId> busy = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ReplicaHost host;
 
@@ -43,8 +44,10 @@ final class Steward {
             ViewCopy copy,
             LongSupplier wallMs,
             Supplier<List<WorkerReport>> workers,
-            BooleanSupplier diskLow) {
+            BooleanSupplier diskLow,
+            BooleanSupplier memoryFull) {
         this.diskLow = diskLow;
+        this.memoryFull = memoryFull;
         this.config = config;
         this.copy = copy;
         this.wallMs = wallMs;
@@ -65,7 +68,8 @@ final class Steward {
                 copy.get().config().revision(),
                 statuses,
                 reports,
-                diskLow.getAsBoolean());
+                diskLow.getAsBoolean(),
+                memoryFull.getAsBoolean());
     }
 
     /** Creates the founding replicas that are missing, unless the cluster knows that this node has run before. */

@@ -190,6 +190,7 @@ final class Term {
         poll.reply()
                 .complete(writer.update(view(), poll.has())
                         .putJson(leader.takeErrands(poll.node()))
+                        .putJson(leader.fullNodes(Loops.nowMs()))
                         .bytes());
     }
 

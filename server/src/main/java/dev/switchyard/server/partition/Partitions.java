@@ -124,7 +124,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         if (machine == null || !machine.isLeading()) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
-        if (disk.isLow() || heldBytes.get() > maxHeldBytes) {
+        if (disk.isLow() || shared.link.isOnFullNode(GroupId.partition(partition)) || heldBytes.get() > maxHeldBytes) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED));
         }
         int bytes = events.length();

@@ -138,7 +138,15 @@ class ControlPlaneTest {
                 new NodeConfig(charter(cluster), FOUNDERS.get(0), "host0", List.of(), data, found, null, Duration.ZERO);
         GroupCaller nobody = (group, method, timeout, body) -> unreachable();
         ControlPlane plane = new ControlPlane(
-                config, new Peers(), (method, handler) -> {}, nobody, null, () -> 0, List::of, () -> false);
+                config,
+                new Peers(),
+                (method, handler) -> {},
+                nobody,
+                null,
+                () -> 0,
+                List::of,
+                () -> false,
+                () -> false);
         plane.start(new Host());
         return plane;
     }
