@@ -10,6 +10,8 @@ written before any code.
 | Logs | [Choice of log](choice-of-log.md) | Ratis, Kafka or BookKeeper? |
 | | [Rejoin gate](rejoin-gate.md) | How does a replica come back with an old or empty disk? |
 | | [Raft transport](raft-transport.md) | Ratis's gRPC, or our own? |
+| | [Restart](restart.md) | How does a start not depend on how much log is kept? |
+| | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
 | | [Hour ownership](hour-ownership.md) | One rule for every size, or hours as sums of minutes? |
 | | [Log time](log-time.md) | What is the time when one clock is wrong and one node is down? |
@@ -20,13 +22,19 @@ written before any code.
 | Events | [CloudEvents decoder](cloudevents-decoder.md) | Jackson, or a scanner of our own? |
 | | [Routing and failover](routing-and-failover.md) | How do senders gather events and follow a new leader? |
 | | [Identity store](identity-store.md) | Full fingerprints in memory, or short tags confirmed on disk? |
+| | [Identity growth](identity-growth.md) | How does the index stay under 6 bytes while it grows? |
+| | [Memory limit](memory-limit.md) | What happens when identities do not fit? |
+| | [Connection rush](connection-rush.md) | How does a node stay reachable while thousands connect? |
+| | [Relay](relay.md) | How does a gateway avoid calling 1,000 leaders? |
 | | [Commit schedule](commit-schedule.md) | When do workers send rows to the ledger? |
 | Speed | [Cost per event](cost-per-event.md) | What halved the baseline's cost, and what did not? |
 | | [Tenant spread](tenant-spread.md) | Over how many partitions does a tenant spread? |
 | | [Batch delay](batch-delay.md) | How long does a leader gather events? |
+| | [Pauses](pauses.md) | Which collector, and which settings? |
 | Totals | [Ledger reads](ledger-reads.md) | What do linearizable reads cost, and what bounds the ledger's memory? |
 | | [Backup](backup.md) | How is history restored without changing a sealed reply? |
-| | [Scale](scale.md) | How far does one ledger go? |
+| | [Scale](scale.md) | What gives way first as machines are added? |
+| | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
 | Evidence | [Verifier](verifier.md) | How is every final read checked at full rate? |

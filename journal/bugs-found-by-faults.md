@@ -111,7 +111,29 @@ histogram refuted that: it showed 5,231 log entries in 973 MB, and at most 8 wri
 A follower drops a segment that it has not applied only when it finds no applied one to drop, and during a replay it always does.
 
 At 3f08497 four such restarts passed. A wiped disk and a disk 4.5 minutes old did not: those nodes died four and five times,
-and were current after 193 and 218 s. I took no histogram of that build.
+and were current after 193 and 218 s. The cache was only half of it. Ratis also makes a transaction for each entry that a follower
+appends, and keeps it, with the entry, until it is applied. Those are now dropped with the cache. A wiped node under overload was then
+current after 76 s, without a death. `StallTest` holds up a follower's machine and weighs the heap, and fails without either fix.
+
+## Reads kept a wiped follower from catching up
+
+Found by review, then shown by a test. Once reads asked for heartbeats, a leader that was polled every 20 ms did not get
+to move a wiped follower past its snapshot, and the group stayed at two replicas. The test is in `RejoinTest`.
+
+## Going back to release 0.1.0 would have dropped the log
+
+Also found by review. The old release does not know of the archive, so it would open such a folder and drop its log. A
+replica's identity record is now at format 2, which the old release refuses. So the upgrade is one-way.
+
+## Removing a replica stopped its node
+
+A node that was restarted during a long run exited with `DirectoryNotEmptyException`. One of its replicas had been moved away while
+a snapshot was still arriving for it, and the copy added files to the folder that was being deleted. Release 0.1.0 has the
+same race. A folder is now renamed before it is emptied. Test: `ReplicaFolderTest`.
+
+## The kernel killed nodes whose identities did not fit
+
+See [the memory limit](memory-limit.md).
 
 ## A patch made windows late
 

@@ -1,6 +1,7 @@
 # The ledger's reads and memory
 
-All runs were single, on a 32-core machine whose load average was 35 to 80 from other work. Trust the ratios.
+Except in the last two sections, runs were single, on a 32-core machine whose load average was 35 to 80 from other work. Trust
+the ratios.
 
 ## Reads wait for an entry
 
@@ -61,3 +62,28 @@ cost: once the ledger is full, windows that a healthy version owns alone stay pe
 - A lane's cursors are 11 bytes of JSON a partition in every summary: 22 KB at 2,000 partitions, for each version ever
   ramped. Lanes that drained over an hour ago are now left out, and summaries are encoded off the thread.
 - The ledger still keeps those cursors (8 bytes a partition) and every epoch (about 1 KB), since owners are kept for ever.
+
+## Reads by a round of heartbeats after all
+
+With the thread no longer held, what was left of a slow read was its place in the log. A read now notes the commit index,
+has the leader's appenders send a heartbeat, and is answered once a majority has replied to one that left after the read came.
+
+| 2M events/s, `--reads 40`, a quiet 16-core machine, alternate runs, ms | Median | p99 |
+| --- | --- | --- |
+| By a log entry | 8.3, 7.3, 8.4 | 25.1, 22.7, 25.0 |
+| By heartbeats | 5.5, 5.6, 5.2 | 15.8, 14.8, 13.5 |
+
+Until `--reads` existed, a run had so few reads that its p99 was the worst one.
+
+The fear in the first section was right. Ratis lets heartbeats stand in for appends, so a steady stream of reads kept a leader
+from moving a wiped follower past its snapshot. A review found that, and no fault run had: see [the bugs](bugs-found-by-faults.md).
+
+## Whole windows from bytes, and a month under load
+
+A whole window was turned into objects, sorted as strings and encoded again. It is now sorted and rendered from its stored
+bytes, and a filter by bucket is applied before the copy. So rows come in the order of their UTF-8 bytes, where it had been
+UTF-16. Rendering in sorted order is one cache miss a row: touching rows ahead took 1.4 million from 550 to 280 ms. Sorting them
+still takes about 550 ms, and a window of 400,000 tenants 2.2 s from request to last byte.
+
+`ledger-reads/MonthOfHours.java` makes a backup of 744 hours of 160,000 rows, 3.5 GB, which restored in 56 s. Under 2M
+events/s, a random tenant's month took 18 ms at the median and 28 ms at p99. The first read was the slowest, at 99 ms.
