@@ -6,7 +6,9 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -96,6 +98,18 @@ public final class Disk {
 
     static void delete(Path path) throws IOException {
         FileUtils.deleteFully(path);
+    }
+
+    /** Deletes a folder in which another thread may still be making files. Once it is renamed, they fail. */
+    static void discard(Path folder) throws IOException {
+        Path discarded = folder.resolveSibling("discarded");
+        delete(discarded);
+        try {
+            Files.move(folder, discarded);
+            delete(discarded);
+        } catch (NoSuchFileException | DirectoryNotEmptyException absentOrJustChanged) {
+            delete(discarded);
+        }
     }
 
     private static Path parentOf(Path path) {

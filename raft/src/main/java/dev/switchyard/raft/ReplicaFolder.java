@@ -44,15 +44,9 @@ record ReplicaFolder(Path path, GroupId group) {
         deleteData();
     }
 
-    /** A snapshot may still be arriving in a folder. Renamed first, it gets no new files while it is emptied. */
     private void deleteData() throws IOException {
-        Path discarded = path.resolve("discarded");
-        Disk.delete(discarded);
         for (Path folder : List.of(storage(), snapshots(), archive(), bookmarks())) {
-            if (Files.exists(folder)) {
-                Files.move(folder, discarded);
-                Disk.delete(discarded);
-            }
+            Disk.discard(folder);
         }
     }
 

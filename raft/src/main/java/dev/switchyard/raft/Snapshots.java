@@ -49,7 +49,7 @@ final class Snapshots {
                 }
                 LOG.warn("{} is damaged; it will come from a peer", candidate);
             }
-            Disk.delete(candidate);
+            Disk.discard(candidate);
         }
     }
 

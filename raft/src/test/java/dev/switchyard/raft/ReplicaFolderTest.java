@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaFolderTest {
-    private static final int MOST_FILES = 50_000;
+    private static final int MOST_FILES = 500_000;
 
     @Test
     void aReplicaIsRemovedWhileASnapshotIsStillArriving(@TempDir Path root) throws IOException {
@@ -24,9 +24,22 @@ class ReplicaFolderTest {
 
         folder.bury(successors);
 
-        copied.join();
+        assertThat(copied.join()).isLessThan(MOST_FILES);
         assertThat(Disk.list(root)).containsExactly(root.resolve("tombstone"));
         assertThat(folder.tombstone()).isEqualTo(successors);
+    }
+
+    @Test
+    void aReplicaReopensWhileASnapshotIsStillArriving(@TempDir Path root) throws IOException {
+        Snapshots snapshots = new Snapshots(root);
+        Path draft = Snapshots.filesIn(snapshots.newDraft());
+        CompletableFuture<Integer> copied = CompletableFuture.supplyAsync(() -> fill(draft));
+        Hosts.await("files are arriving", () -> Files.exists(draft.resolve("ids-2000")));
+
+        snapshots.load();
+
+        assertThat(copied.join()).isLessThan(MOST_FILES);
+        assertThat(Disk.list(root)).isEmpty();
     }
 
     private static int fill(Path draft) {
