@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
         description = {
             "Records what clients send and get back while nodes fail, and checks the record against each promise.",
             "It starts a cluster of its own and inflicts the faults. With --dir or --url it only records and checks, for"
-                    + " faults from outside: it deploys and ramps there, so never name a cluster that bills.",
+                    + " faults from outside: it deploys and ramps there, so never name a cluster that bills. For that reason it ignores SWITCHYARD_URL.",
             "Exits 1 if a promise is broken."
         })
 public final class ChaosCommand implements Subcommand {

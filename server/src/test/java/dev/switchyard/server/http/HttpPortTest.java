@@ -11,6 +11,7 @@ import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.http.RawClient.Reply;
@@ -183,12 +184,13 @@ class HttpPortTest {
         Window window = new Window(60, 0);
         Totals rows = FakeNode.totals(
                 IntStream.range(0, 200_000).mapToObj(i -> "tenant-with-a-long-name-" + i), BigDecimal.TEN);
+        Selection firstBucket = new Selection(null, BucketSet.of(IntStream.of(0)));
         Totals few = FakeNode.totals(IntStream.range(0, 49).mapToObj(i -> "tenant-" + i), BigDecimal.TEN);
         WindowHeader header = new WindowHeader(window, 1, true, 960, 1, 1, List.of(), Map.of());
         node.answers.put(
                 "window",
                 call -> CompletableFuture.completedFuture(
-                        new WindowView(window, header, false, call[1].equals(Selection.ALL) ? rows : few)));
+                        new WindowView(window, header, false, call[1].equals(firstBucket) ? few : rows)));
         assertThat(client.get("/v1/windows/" + window).json().get("totals")).hasSize(rows.size());
 
         try (RawClient sleeper = new RawClient(node.port)) {
