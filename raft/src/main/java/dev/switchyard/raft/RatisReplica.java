@@ -161,6 +161,11 @@ final class RatisReplica {
         step.run();
     }
 
+    boolean hasFollowerBehind() {
+        Watch watching = watch;
+        return watching != null && watching.hasFollowerBehind();
+    }
+
     ReplicaStatus status() {
         Engine running = engine;
         Watch watching = watch;

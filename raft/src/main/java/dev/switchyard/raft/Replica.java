@@ -61,6 +61,9 @@ public interface Replica {
     /** Opens the rejoin gate without the missing peers, on the operator's word that this disk is current. */
     void declareCurrent();
 
+    /** On the leader: whether some follower lacks what was committed a second ago. Cheap. */
+    boolean hasFollowerBehind();
+
     /** Cheap, and never blocks. */
     ReplicaStatus status();
 }

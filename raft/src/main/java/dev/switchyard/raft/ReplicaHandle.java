@@ -57,6 +57,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public boolean hasFollowerBehind() {
+        return replica.hasFollowerBehind();
+    }
+
+    @Override
     public CompletableFuture<Void> confirmLeading() {
         return HostContext.attempt(() -> QuorumCheck.run(leader()));
     }

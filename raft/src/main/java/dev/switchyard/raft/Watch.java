@@ -37,6 +37,7 @@ final class Watch {
     private final AtomicBoolean steppingDown = new AtomicBoolean();
     private volatile List<String> newestNodes = List.of();
     private volatile boolean current;
+    private volatile boolean followerBehind;
     private int ticksInDoubt;
     private long ticks;
     private long heardNs;
@@ -71,6 +72,9 @@ final class Watch {
                 && engine.isMember()
                 && (leader || engine.inbound().hearsLeader());
         current = inTouch && keepsUp(leader);
+        followerBehind = !recentCommits.isEmpty()
+                && engine.appenders().stream()
+                        .anyMatch(appender -> appender.getFollower().getMatchIndex() < recentCommits.getFirst());
         if (inTouch) {
             ticksInDoubt = 0;
             return;
@@ -79,6 +83,10 @@ final class Watch {
         if (ticksInDoubt++ < QUICK_ROUNDS || ticksInDoubt % TICKS_BETWEEN_SLOW_ROUNDS == 0) {
             askPeers();
         }
+    }
+
+    boolean hasFollowerBehind() {
+        return followerBehind;
     }
 
     ReplicaStatus status() {

@@ -41,8 +41,11 @@ class ReplicationTest {
             String first = hosts.leader();
             hosts.stop(first);
             hosts.append(30, 200_000);
+            Replica leader = hosts.machine(hosts.leader()).replica;
+            await("the leader misses a follower", leader::hasFollowerBehind);
             hosts.start(first);
             hosts.assertAllHeldBy(ABC);
+            await("it misses none", () -> !leader.hasFollowerBehind());
         }
     }
 

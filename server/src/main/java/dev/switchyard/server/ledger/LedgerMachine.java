@@ -37,8 +37,7 @@ import org.slf4j.LoggerFactory;
 /** Runs one replica of the ledger, or of one of its shards, on its own thread. */
 final class LedgerMachine implements ReplicatedMachine {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
-    private static final long SNAPSHOT_AFTER_BYTES = 512L << 20;
-    private static final long SNAPSHOT_AFTER_S = 600;
+
     private static final long REVIEW_EVERY_MS = 1_000;
     private static final long LOOK_MS = 50;
     private static final int MAX_PARKED = 50_000;
@@ -60,6 +59,7 @@ final class LedgerMachine implements ReplicatedMachine {
     private final GroupId group;
     private final Path folder;
     private final Settings settings;
+    private final SnapshotSchedule snapshots;
 
     private final Replica replica;
     private final Shared node;
@@ -69,8 +69,7 @@ final class LedgerMachine implements ReplicatedMachine {
     private @Nullable Open open;
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
-    private long bytesSinceSnapshot;
-    private long snapshotAtS;
+
     private boolean tidying;
 
     LedgerMachine(GroupId group, Path folder, Replica replica, Shared node) {
@@ -79,6 +78,7 @@ final class LedgerMachine implements ReplicatedMachine {
         this.replica = replica;
         this.node = node;
         settings = node.charter.settings();
+        snapshots = new SnapshotSchedule(settings);
         loop.every(LOOK_MS, this::poll);
         loop.every(REVIEW_EVERY_MS, this::review);
     }
@@ -99,11 +99,9 @@ final class LedgerMachine implements ReplicatedMachine {
                     sealed,
                     problem -> LOG.error("The ledger {}", problem));
             state.limitMemory(node.memoryLimitBytes.getAsLong());
-            if (snapshot != null) {
-                LedgerSnapshot.read(snapshot, state);
-            }
+            long stateBytes = snapshot == null ? 0 : LedgerSnapshot.read(snapshot, state);
             open = new Open(state, sealed);
-            snapshotAtS = state.timeS();
+            snapshots.restart(state.timeS(), stateBytes);
         });
     }
 
@@ -112,8 +110,9 @@ final class LedgerMachine implements ReplicatedMachine {
         loop.await(() -> {
             state().apply(entry);
             poll();
-            bytesSinceSnapshot += entry.length();
-            snapshotIfDue(index);
+            if (snapshots.isDueAfter(entry.length(), state().timeS(), replica.hasFollowerBehind())) {
+                snapshot(index);
+            }
             if (!tidying) {
                 tidying = true;
                 loop.execute(this::tidy);
@@ -129,21 +128,14 @@ final class LedgerMachine implements ReplicatedMachine {
         }
     }
 
-    private void snapshotIfDue(long index) {
+    private void snapshot(long index) {
         Open current = Objects.requireNonNull(open);
-        long timeS = current.state.timeS();
-        boolean due = bytesSinceSnapshot > SNAPSHOT_AFTER_BYTES || timeS - snapshotAtS > SNAPSHOT_AFTER_S;
-        // Writing holds this thread, so it waits for the second after windows close.
-        boolean quiet =
-                Math.floorMod(timeS - settings.graceS() - 1, Math.min(settings.smallestS(), settings.flushS())) == 0;
-        if (due && (quiet || bytesSinceSnapshot > 2 * SNAPSHOT_AFTER_BYTES)) {
-            bytesSinceSnapshot = 0;
-            snapshotAtS = timeS;
-            replica.trim(index, into -> {
-                LedgerSnapshot.write(into, current.state);
-                current.sealed.snapshotTo(into);
-            });
-        }
+        // Also when the trim fails, or every later entry would try again.
+        snapshots.restart(current.state.timeS(), 0);
+        replica.trim(index, into -> {
+            snapshots.restart(current.state.timeS(), LedgerSnapshot.write(into, current.state));
+            current.sealed.snapshotTo(into);
+        });
     }
 
     @Override

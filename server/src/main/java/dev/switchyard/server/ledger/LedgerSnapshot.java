@@ -11,13 +11,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The file that holds the ledger's unsealed state in a snapshot: length-prefixed frames. */
+/** The file that holds the ledger's unsealed state in a snapshot: length-prefixed frames. Both calls return its size. */
 final class LedgerSnapshot {
     private static final String FILE = "state";
 
     private LedgerSnapshot() {}
 
-    static void write(Path folder, LedgerState state) throws IOException {
+    static long write(Path folder, LedgerState state) throws IOException {
         try (DataOutputStream out =
                 new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(folder.resolve(FILE))))) {
             state.write(frame -> {
@@ -29,9 +29,10 @@ final class LedgerSnapshot {
                 }
             });
         }
+        return Files.size(folder.resolve(FILE));
     }
 
-    static void read(Path folder, LedgerState state) throws IOException {
+    static long read(Path folder, LedgerState state) throws IOException {
         try (DataInputStream in =
                 new DataInputStream(new BufferedInputStream(Files.newInputStream(folder.resolve(FILE))))) {
             state.read(() -> {
@@ -42,5 +43,6 @@ final class LedgerSnapshot {
                 }
             });
         }
+        return Files.size(folder.resolve(FILE));
     }
 }
