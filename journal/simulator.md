@@ -69,7 +69,8 @@ shows that the checker works, and says nothing of the server's own line.
 Three survived the first version, and three more were caught by luck:
 
 - **A cursor that starts at its first commit.** The simulated sender repeated each request until it was answered, as the
-  real one does, so a first commit never went missing. It now also loses single chunks. This is still the weakest catch.
+  real one does, so a first commit never went missing. It now also loses single chunks. This is still the weakest catch: once
+  half of the seeds were sharded, none of the first 200 failed, and 11 of 3,000 did. The first is seed 899.
 - **A deposed leader's batch.** The modelled log kept each leader's entries in order, so no batch ever followed a newer
   barrier. An entry in doubt may now turn up seconds later, in another term.
 - **Ticks out of order in the ledger.** The first edit let the ledger skip ticks. That appears to be harmless: to the

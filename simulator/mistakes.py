@@ -166,10 +166,10 @@ def make(edits, scratch, classpath):
     subprocess.run(["javac", "-nowarn", "-cp", classpath, "-d", scratch, *scratch.glob("*.java")], check=True)
 
 
-def catch(scratch, classpath, options):
+def catch(scratch, classpath, seeds, threads):
     """Returns how many seeds fail, and the first failure."""
     command = ["java", "-XX:+UseParallelGC", "-XX:TieredStopAtLevel=1", "-Xmx2g", "-cp", f"{scratch}:{classpath}"]
-    command += ["dev.switchyard.simulator.Simulator", "1", str(options.seeds), str(options.threads)]
+    command += ["dev.switchyard.simulator.Simulator", "1", str(seeds), str(threads)]
     lines = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines()
     return int(lines[-1].split()[0]), re.sub(r"(dev|java)\.[a-z.]+", "", lines[0])[:90]
 
@@ -183,18 +183,21 @@ def main():
     # This builds, and shows that these seeds pass without a mistake.
     subprocess.run([ROOT / "simulator/simulate", "1", str(options.seeds), str(options.threads)], check=True)
     classpath = f"{ROOT}/simulator/target/classes:" + (ROOT / "simulator/target/classpath").read_text()
-    print(f"| mistake | seeds that fail, of {options.seeds} | first failure |\n| --- | --- | --- |")
+    print("| mistake | seeds that fail | first failure |\n| --- | --- | --- |")
     all_caught = True
     for name, edits in MISTAKES.items():
         if options.word in name:
             with tempfile.TemporaryDirectory() as scratch:
                 try:
                     make(edits, Path(scratch), classpath)
-                    failed, first = catch(scratch, classpath, options)
+                    for seeds in (options.seeds, 10 * options.seeds):
+                        failed, first = catch(scratch, classpath, seeds, options.threads)
+                        if failed:
+                            break
                 except LookupError as stale:
-                    failed, first = 0, stale
+                    failed, seeds, first = 0, 0, stale
             all_caught &= failed > 0
-            print(f"| {name} | {failed} | {first} |", flush=True)
+            print(f"| {name} | {failed} of {seeds} | {first} |", flush=True)
     sys.exit(0 if all_caught else 1)
 
 
