@@ -23,7 +23,7 @@ public final class IdentityRoom {
     private static long spareBytes() {
         long total =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long reserve = (1L << 30) + total / 10;
+        long reserve = (1L << 30) + total / 6;
         return Math.max(total / 10, total - Runtime.getRuntime().maxMemory() - reserve);
     }
 

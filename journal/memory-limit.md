@@ -1,0 +1,43 @@
+# When identities do not fit
+
+## The problem
+
+Meterline's load ran on eight machines with 8 GB each. After 15 minutes the kernel killed two nodes at 7.6 GB: their identities
+lie outside the heap, and nothing bounded them. Control then rebuilt the dead nodes' replicas on the others, which were as full.
+Ingest stopped. No total was wrong.
+
+The overload tests had all passed, because their `lateness` was seconds. With the default of 15 minutes, any cluster that takes
+events faster than its memory allows ends this way, and three one-core machines get there in three minutes.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Do as for a full disk: the node's leaders refuse, and move away | A follower remembers as much as a leader, so the node would go on growing. |
+| A limit for each partition, which needs no message | With Zipf tenants the largest partition is several times the mean, and would be held back while its nodes had room. |
+| Watch the kernel's free memory | Another program on the machine would stop ingest. And an index keeps its size long after its identities expire, so the refusal would outlast its cause. |
+| Forget the oldest identities early | A resend would count twice. |
+| **Count a node's identities, and have control name the full nodes to every leader** | Chosen. |
+
+The heartbeat has a flag, and control's answer lists the nodes that have set it. A full node is also given no replicas, which ends
+the cascade. The price is that one small machine holds back every partition that it has a replica of.
+
+## Measured
+
+| | Three one-core machines, 4 GB, flat out | Five three-core machines, 12 GB, `-Xmx1500m`, 2M events/s, one destroyed |
+| --- | --- | --- |
+| Limit | 239 million | 1,451 million |
+| Most seen on a node | 242 million | 1,458 million |
+| Memory still available then | 1.1 GB | 0.35 GB |
+| Ingest | 1.5M events/s for 3 minutes, nothing for 12, and then again | 3% under the offered rate, with acks of up to 14 s, until a fifth machine came back |
+| Nodes killed | none | none |
+
+Totals were exact in both. The reserve was 1 GiB and a tenth of memory. One more worker would have used up that 0.35 GB, so it is
+now a sixth.
+
+## What is left
+
+The limit is a wall, not a slope. A cluster that fills in 3 minutes refuses everything for the next 12, where pacing would take a
+fifth of the events all the time. Both take the same number, and pacing would refuse bursts that fit, so it was not built.
