@@ -34,7 +34,10 @@ the cascade. The price is that one small machine holds back every partition that
 | Ingest | 1.5M events/s for 3 minutes, nothing for 12, and then again | 3% under the offered rate, with acks of up to 14 s, until a fifth machine came back |
 | Nodes killed | none | none |
 
-Totals were exact in both. The reserve was 1 GiB and a tenth of memory. One more worker would have used up that 0.35 GB, so it is
+The second run was exact. The first filled three times in 35 minutes, and none of its 1,779 reads was wrong, but `load` exited 1: the
+cluster was full at the end, and it gave up on its last 228 batches after 9 minutes.
+
+The reserve was 1 GiB and a tenth of memory. One more worker would have used up that 0.35 GB, so it is
 now a sixth.
 
 ## What is left

@@ -44,7 +44,9 @@ record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots snapshots)
         }
         if (!part.equals(new Manifest.Part(part.name(), size, crc.getValue()))) {
             read(part, SUSPECT).join();
-            throw new IOException(part.name() + " from " + offer.from() + " fails its checksum");
+            String fault =
+                    size < part.size() ? " ends early; a newer snapshot may have replaced it" : " fails its checksum";
+            throw new IOException(part.name() + " from " + offer.from() + fault);
         }
         Disk.sync(file);
     }
