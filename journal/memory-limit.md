@@ -21,8 +21,12 @@ Only the last was built.
 | Forget the oldest identities early | A resend would count twice. |
 | **Count a node's identities, and have control name the full nodes to every leader** | Chosen. |
 
-The heartbeat has a flag, and control's answer lists the nodes that have set it. A full node is also given no replicas, which ends
-the cascade. The price is that one small machine holds back every partition that it has a replica of.
+The heartbeat has a flag, and control's answer lists the nodes that have set it. The price is that one small machine holds back
+every partition that it has a replica of.
+
+I thought that giving a full node no replicas would end the cascade. A review showed otherwise in control's test rig: a node at its
+limit dips below it whenever identities expire, and six of seven replicas moved in the first dip. So the flag has a third value, for a
+node that could not hold two more replicas. That part has run only in the rig.
 
 ## Measured
 

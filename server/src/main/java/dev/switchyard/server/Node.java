@@ -95,11 +95,11 @@ public final class Node implements AutoCloseable {
         DiskSpace disk = new DiskSpace(config.data(), watcher);
         IdentityRoom memory = new IdentityRoom();
         ControlPlane control = keep(new ControlPlane(
-                config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, disk::isLow, memory::isFull));
+                config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, disk::isLow, memory::state));
         CommitSender sender = keep(new CommitSender(ledger));
         Partitions partitions =
                 keep(new Partitions(config.data().resolve("identities"), config, control, wall, disk, workers, sender));
-        watcher.every(200, () -> memory.look(partitions.identities()));
+        watcher.every(200, () -> memory.look(partitions.identities(), partitions.replicas()));
         LedgerService ledgerService = new LedgerService(config.data(), config.charter(), pool, ledger, peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, pool);
         audits.serve(peerPort, partitions);

@@ -38,7 +38,7 @@ public final class Census {
         beat.replicas().forEach(replica -> replicas.put(replica.group(), replica));
         Heard before = up(beat.member().name(), nowMs);
         heard.put(beat.member().name(), new Heard(beat, replicas, nowMs, before == null ? nowMs : before.upSinceMs()));
-        if (beat.memoryFull()) {
+        if (beat.memory() == Heartbeat.Memory.FULL) {
             full.add(beat.member().name());
         } else {
             full.remove(beat.member().name());
@@ -78,6 +78,11 @@ public final class Census {
     boolean diskLow(String node, long nowMs) {
         Heard last = up(node, nowMs);
         return last != null && last.beat().diskLow();
+    }
+
+    boolean shortOfMemory(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null && (last.beat().memory() == Heartbeat.Memory.TIGHT || full.contains(node));
     }
 
     long silentMs(String node, long nowMs) {

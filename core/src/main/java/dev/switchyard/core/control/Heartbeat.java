@@ -3,6 +3,7 @@ package dev.switchyard.core.control;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.ReplicaStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells control, about once a second.
@@ -10,7 +11,7 @@ import java.util.List;
  * @param wallMs its wall clock
  * @param configRevision that of its copy
  * @param diskLow whether its partitions refuse events for lack of room
- * @param memoryFull whether it has no memory for more identities
+ * @param memory for identities; null from a release that has no limit
  */
 public record Heartbeat(
         Member member,
@@ -19,10 +20,20 @@ public record Heartbeat(
         List<ReplicaStatus> replicas,
         List<WorkerReport> workers,
         boolean diskLow,
-        boolean memoryFull) {
+        @Nullable Memory memory) {
+    /** A move copies a whole log, so few run into a node at once. */
+    public static final int MOVES_INTO_A_NODE = 2;
+
+    public enum Memory {
+        SPARE,
+        /** It could not hold the replicas that would be moved to it. */
+        TIGHT,
+        FULL
+    }
+
     /** Of a node with room. */
     public Heartbeat(
             Member member, long wallMs, long configRevision, List<ReplicaStatus> replicas, List<WorkerReport> workers) {
-        this(member, wallMs, configRevision, replicas, workers, false, false);
+        this(member, wallMs, configRevision, replicas, workers, false, Memory.SPARE);
     }
 }

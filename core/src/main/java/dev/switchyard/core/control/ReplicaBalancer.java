@@ -10,15 +10,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** One round of moving replicas: off dead and draining nodes, apart from each other, and from full nodes to empty ones. */
 final class ReplicaBalancer {
-    /** A move copies a whole log, so few run into a node at once. */
-    private static final int MOVES_INTO_A_NODE = 2;
-
     private static final int MOVES_IN_A_ROUND = 256;
     /** A round runs on the thread that ticks, so it weighs only so many nodes, and the next one starts elsewhere. */
     private static final int NODES_WEIGHED_IN_A_ROUND = 32_000;
@@ -43,9 +39,8 @@ final class ReplicaBalancer {
         this.census = census;
         this.nowMs = nowMs;
         leaders = census.leaders(nowMs);
-        Set<String> full = Set.copyOf(census.full(nowMs));
         takers = roster.members().stream()
-                .filter(node -> takesWork(roster, census, node.name(), nowMs) && !full.contains(node.name()))
+                .filter(node -> takesWork(roster, census, node.name(), nowMs))
                 .toList();
         searchesLeft = NODES_WEIGHED_IN_A_ROUND / Math.max(1, takers.size());
         for (GroupId group : roster.placement().keySet()) {
@@ -138,7 +133,7 @@ final class ReplicaBalancer {
 
     /** If the best node is busy, the move waits for it. */
     private void begin(GroupId group, String from, Member to) {
-        if (incoming.getOrDefault(to.name(), 0) < MOVES_INTO_A_NODE) {
+        if (incoming.getOrDefault(to.name(), 0) < Heartbeat.MOVES_INTO_A_NODE) {
             begun.put(
                     group,
                     roster.nodesOf(group).stream()
@@ -157,7 +152,10 @@ final class ReplicaBalancer {
         return Placement.best(
                 group,
                 others,
-                takers.stream().filter(node -> !holders.contains(node.name())).toList(),
+                takers.stream()
+                        .filter(node -> !holders.contains(node.name()))
+                        .filter(node -> !(group.isPartition() && census.shortOfMemory(node.name(), nowMs)))
+                        .toList(),
                 load);
     }
 

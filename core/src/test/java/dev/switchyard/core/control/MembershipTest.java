@@ -103,18 +103,26 @@ class MembershipTest {
     }
 
     @Test
-    void aDeadNodesReplicasWaitForANodeWithMemoryForThem() {
+    void aDeadNodesPartitionsWaitForANodeWithMemoryForThem() {
         Rig rig = new Rig(Rig.members(4, 0), 8);
-        rig.fullMemories.addAll(rig.nodes.keySet());
+        rig.nodes.keySet().forEach(node -> rig.memories.put(node, Heartbeat.Memory.FULL));
         rig.run(5);
-        var held = rig.state.roster().groupsOn("n0");
-        rig.down.add("n0");
+        String dead = rig.leaders.get(GroupId.LEDGER);
+        List<GroupId> partitions = rig.state.roster().groupsOn(dead).stream()
+                .filter(GroupId::isPartition)
+                .toList();
+        rig.down.add(dead);
         rig.run(120);
-        assertThat(rig.leader.fullNodes(rig.nowMs)).containsExactly("n1", "n2", "n3");
-        assertThat(rig.state.roster().groupsOn("n0")).isNotEmpty().isEqualTo(held);
-        rig.fullMemories.clear();
-        rig.runUntil(() -> rig.state.roster().groupsOn("n0").isEmpty());
+        assertThat(rig.leader.fullNodes(rig.nowMs)).hasSize(3).doesNotContain(dead);
+        assertThat(rig.state.roster().groupsOn(dead)).isNotEmpty().containsExactlyElementsOf(partitions);
+
+        rig.memories.replaceAll((node, memory) -> Heartbeat.Memory.TIGHT);
+        rig.run(60);
         assertThat(rig.leader.fullNodes(rig.nowMs)).isEmpty();
+        assertThat(rig.state.roster().groupsOn(dead)).containsExactlyElementsOf(partitions);
+
+        rig.memories.clear();
+        rig.runUntil(() -> rig.state.roster().groupsOn(dead).isEmpty());
     }
 
     @Test

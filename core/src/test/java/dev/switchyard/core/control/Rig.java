@@ -42,7 +42,7 @@ final class Rig {
     final Charter charter;
     final Map<String, Member> nodes = new TreeMap<>();
     final Set<String> lowDisks = new HashSet<>();
-    final Set<String> fullMemories = new HashSet<>();
+    final Map<String, Heartbeat.Memory> memories = new HashMap<>();
     final Set<String> behindInLedger = new HashSet<>();
     final Set<String> down = new HashSet<>();
     final Map<String, Long> skewMs = new HashMap<>();
@@ -218,7 +218,7 @@ final class Rig {
                                 statuses.getOrDefault(name, List.of()),
                                 workers(name),
                                 lowDisks.contains(name),
-                                fullMemories.contains(name)),
+                                memories.get(name)),
                         nowMs);
                 for (Errand errand : leader.takeErrands(name)) {
                     replicas.compute(

@@ -5,6 +5,7 @@ import dev.switchyard.client.internal.Loops;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Heartbeat;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
@@ -81,7 +82,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
             LongSupplier wallMs,
             Supplier<List<WorkerReport>> workers,
             BooleanSupplier diskLow,
-            BooleanSupplier memoryFull)
+            Supplier<Heartbeat.Memory> memory)
             throws IOException {
         this.config = config;
         this.rpc = rpc;
@@ -89,7 +90,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         this.ledger = ledger;
         folder = new ControlFolder(config);
         copy = new ViewCopy(config.charter(), folder.view(), disk);
-        steward = new Steward(config, copy, wallMs, workers, diskLow, memoryFull);
+        steward = new Steward(config, copy, wallMs, workers, diskLow, memory);
         poller = new Poller(config, rpc, copy, steward);
         jars = new Jars(folder.jars(), caller, disk);
         register(peers);

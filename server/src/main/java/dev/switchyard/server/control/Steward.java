@@ -35,7 +35,7 @@ final class Steward {
     private final LongSupplier wallMs;
     private final Supplier<List<WorkerReport>> workers;
     private final BooleanSupplier diskLow;
-    private final BooleanSupplier memoryFull;
+    private final Supplier<Heartbeat.Memory> memory;
     private final Set<GroupId> busy = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ReplicaHost host;
 
@@ -45,9 +45,9 @@ final class Steward {
             LongSupplier wallMs,
             Supplier<List<WorkerReport>> workers,
             BooleanSupplier diskLow,
-            BooleanSupplier memoryFull) {
+            Supplier<Heartbeat.Memory> memory) {
         this.diskLow = diskLow;
-        this.memoryFull = memoryFull;
+        this.memory = memory;
         this.config = config;
         this.copy = copy;
         this.wallMs = wallMs;
@@ -69,7 +69,7 @@ final class Steward {
                 statuses,
                 reports,
                 diskLow.getAsBoolean(),
-                memoryFull.getAsBoolean());
+                memory.get());
     }
 
     /** Creates the founding replicas that are missing, unless the cluster knows that this node has run before. */

@@ -154,6 +154,10 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 .recompute(worker, version, scope, asOfS, rows);
     }
 
+    public int replicas() {
+        return machines.size();
+    }
+
     public long identities() {
         return machines.values().stream()
                 .mapToLong(PartitionMachine::identities)

@@ -1,6 +1,8 @@
 package dev.switchyard.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.switchyard.core.control.Heartbeat;
+import dev.switchyard.core.control.Heartbeat.Memory;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -15,9 +17,17 @@ public final class IdentityRoom {
     private static final long BYTES_EACH = 6;
     private static final long WARN_EVERY_MS = TimeUnit.MINUTES.toMillis(1);
 
-    private final long limit = Long.getLong("switchyard.mostIdentities", spareBytes() / BYTES_EACH);
-    private volatile boolean full;
+    private final long limit;
+    private volatile Memory state = Memory.SPARE;
     private long warnAtMs = Long.MIN_VALUE;
+
+    public IdentityRoom() {
+        this(Long.getLong("switchyard.mostIdentities", spareBytes() / BYTES_EACH));
+    }
+
+    IdentityRoom(long limit) {
+        this.limit = limit;
+    }
 
     /** What the heap leaves, less a reserve for the rest of the JVM, the workers and the kernel. */
     private static long spareBytes() {
@@ -31,13 +41,14 @@ public final class IdentityRoom {
         return limit;
     }
 
-    public boolean isFull() {
-        return full;
+    public Memory state() {
+        return state;
     }
 
-    public void look(long identities) {
-        full = identities > limit;
-        if (full && Loop.nowMs() >= warnAtMs) {
+    public void look(long identities, int replicas) {
+        long arriving = Heartbeat.MOVES_INTO_A_NODE * identities / Math.max(1, replicas);
+        state = identities > limit ? Memory.FULL : identities + arriving > limit ? Memory.TIGHT : Memory.SPARE;
+        if (state == Memory.FULL && Loop.nowMs() >= warnAtMs) {
             warnAtMs = Loop.nowMs() + WARN_EVERY_MS;
             LOG.warn(
                     "This node remembers {} identities and has memory for {}: its partitions refuse events until"

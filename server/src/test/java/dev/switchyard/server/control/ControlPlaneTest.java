@@ -8,6 +8,7 @@ import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Heartbeat;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
@@ -146,7 +147,7 @@ class ControlPlaneTest {
                 () -> 0,
                 List::of,
                 () -> false,
-                () -> false);
+                () -> Heartbeat.Memory.SPARE);
         plane.start(new Host());
         return plane;
     }

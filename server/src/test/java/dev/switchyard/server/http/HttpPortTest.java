@@ -189,8 +189,11 @@ class HttpPortTest {
         WindowHeader header = new WindowHeader(window, 1, true, 960, 1, 1, List.of(), Map.of());
         node.answers.put(
                 "window",
-                call -> CompletableFuture.completedFuture(
-                        new WindowView(window, header, false, call[1].equals(firstBucket) ? few : rows)));
+                call -> CompletableFuture.completedFuture(new WindowView(
+                        window,
+                        header,
+                        false,
+                        Map.of(Selection.ALL, rows, firstBucket, few).get(call[1]))));
         assertThat(client.get("/v1/windows/" + window).json().get("totals")).hasSize(rows.size());
 
         try (RawClient sleeper = new RawClient(node.port)) {
