@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -65,8 +66,13 @@ final class Snapshots {
         return manifest;
     }
 
+    /** One that has been replaced counts as intact, since it may be half deleted. */
     boolean isIntact(long index) throws IOException {
-        return !Files.exists(pathOf(index)) || verified(pathOf(index)) != null;
+        try {
+            return !Files.exists(pathOf(index)) || verified(pathOf(index)) != null || index < last().index();
+        } catch (NoSuchFileException deleted) {
+            return index < last().index();
+        }
     }
 
     @Nullable
