@@ -131,6 +131,25 @@ A node that was restarted during a long run exited with `DirectoryNotEmptyExcept
 a snapshot was still arriving for it, and the copy added files to the folder that was being deleted. Release 0.1.0 has the
 same race. A folder is now renamed before it is emptied. Test: `ReplicaFolderTest`.
 
+A review then found the same race in the reopening of a replica, which deletes unfinished snapshots. Both now share one way to discard a folder.
+
+## A leader took its own snapshot for damaged
+
+A wiped follower asked for a file of a snapshot that the leader was just deleting, having made a newer one. The leader saw the folder without the
+file, and reopened behind the rejoin gate while the group already had an empty replica. It cost 1.5 s of acks. An earlier run had shown only the
+follower's side, "fails its checksum", and I had merely reworded that message. A replaced snapshot now counts as intact. Test: `SnapshotsTest`.
+
+## The ledger's replay was most of a slow recovery
+
+After all nine machines lost power, no window could be read for 67 s. The ledger made a snapshot every 512 MB of log, and had 500 MB to load and
+replay on a core that it shared with the backlog. The replica that was elected was also the slowest, and two current ones waited 25 s for it. The
+one restart in ten that missed 30 s was of a node with two shards.
+
+A snapshot now comes after 64 MB, or twice the size of the unsealed windows. The same plan of faults then gave 33 s, but with three shards it went from about 35 to 46 s,
+and the slow restart stayed at 35 s. So the replay was not that restart's only cause. Frequent snapshots have a price:
+a follower that misses one must copy all sealed history. So the leader puts its own off while a follower is behind. The other follower does not, so
+a change of leader during the outage still costs that copy. A leader that is still replaying does not hand over, either.
+
 ## The kernel killed nodes whose identities did not fit
 
 See [the memory limit](memory-limit.md).
@@ -178,3 +197,12 @@ ramping, rolling back and patching throughout.
 | One disk at 20 operations a second: the same | 3.4 s and 15 s | 3.6 s and 2.2 s |
 
 With 150 to 200 ms of delay on one node of release 0.1.0, it stayed a leader, and the whole load fell from 1.5M to 1.15M events/s.
+
+## Two misses that are not explained
+
+- **4.0 s without acks, once in 39 kills and freezes.** The frozen node's groups had new leaders within 2 to 3 s. In the next second two other
+  partitions changed leader too, each away from a node that had just taken over some of its work. That looks like the balancer evening out in the middle
+  of a failover. Having it wait some seconds after a node falls silent has not been tried.
+- **A restart of 34 s, twice, at the same step on the same machine.** It was past the gate after 12 s, and its partitions then became current one by one.
+  The same node's restart on a fresh machine, without the operator's patches, took 14 s. It used its core throughout: 30% of the node's CPU was the JIT compiler
+  and 15% the ledger's replay, and three workers' starts cost 2 s more.

@@ -48,3 +48,16 @@ leader, an eighth of the gateways lose its whole block. That is why small cluste
 Forced on with `-Dswitchyard.mostDirectNodes=0`, four nodes with 70 partitions took 200,000 events/s in requests of 100, with a
 median ack of 98 ms. Killing one cost a gap of 1.3 s, and every total was exact. `chaos` with kills, freezes and cuts kept every promise
 that way too.
+
+## On 200 machines
+
+64 one-core gateways took 10,000 events/s each in requests of 100, from four senders. One run each, the second 45 s of HTTP on that cluster.
+The ranges are over the senders.
+
+| | Ack median, ms | Ack p99, ms | Latest window, ms |
+| --- | --- | --- | --- |
+| Direct | 193 to 216 | 575 to 792 | 489 |
+| Relayed | 143 to 146 | 273 to 742 | 163 |
+
+I had expected the second round to make it slower at this size, and it was quicker. So the threshold of 256 is probably too high for machines
+whose packets are this dear. It stays, because one run is thin evidence against a worse failure mode. No run has had relays on more machines.
