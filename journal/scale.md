@@ -50,6 +50,6 @@ Meterline was tried on as few cores as might hold it, with 4 GiB to a core:
 | The same | HTTP | 1.9M events/s, with the slowest machine 90% busy. Stopped after 3 minutes. |
 | 8 of 3 cores | HTTP | Held, also with one destroyed. |
 
-In both full runs, ack p99 doubled once the identities' files no longer fitted in the page cache. I blamed the reads that confirm a resend, which
+In both full runs, ack p99 doubled late on, in one of them at about the time that memory filled. I blamed the reads that confirm a resend, which
 are made on the partition's thread. But a node made only 800 reads a second, of 0.06 ms each, and collected garbage for 1.5% of the time. It
 also synced 1,300 times a second on a shared disk, and a batch waits for the slowest of 200 partitions. That was not followed further.
