@@ -218,7 +218,7 @@ final class Rig {
                                 statuses.getOrDefault(name, List.of()),
                                 workers(name),
                                 lowDisks.contains(name),
-                                memories.get(name)),
+                                memories.getOrDefault(name, Heartbeat.Memory.SPARE)),
                         nowMs);
                 for (Errand errand : leader.takeErrands(name)) {
                     replicas.compute(
