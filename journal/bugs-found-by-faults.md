@@ -200,9 +200,11 @@ With 150 to 200 ms of delay on one node of release 0.1.0, it stayed a leader, an
 
 ## Two misses that are not explained
 
-- **4.0 s without acks, once in 39 kills and freezes.** The frozen node's groups had new leaders within 2 to 3 s. In the next second two other
+- **4.0 s without acks, once in 48 kills and freezes.** The frozen node's groups had new leaders within 2 to 3 s. In the next second two other
   partitions changed leader too, each away from a node that had just taken over some of its work. That looks like the balancer evening out in the middle
   of a failover. Having it wait some seconds after a node falls silent has not been tried.
 - **A restart of 34 s, twice, at the same step on the same machine.** It was past the gate after 12 s, and its partitions then became current one by one.
   The same node's restart on a fresh machine, without the operator's patches, took 14 s. It used its core throughout: 30% of the node's CPU was the JIT compiler
   and 15% the ledger's replay, and three workers' starts cost 2 s more.
+  In a later run another node took 32 and 33 s. Both times its replica of the ledger came last: 6 s to appear, 13 s waiting and 13 s behind.
+  All four slow restarts of 21 were of a node with a replica of the ledger or of a shard, so loading that replica is the place to look.
