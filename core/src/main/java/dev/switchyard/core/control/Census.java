@@ -18,6 +18,7 @@ public final class Census {
 
     private final long startedMs;
     private final Map<String, Heard> heard = new LinkedHashMap<>();
+    /** Kept apart from {@link #heard}, because every answer to every node lists them. */
     private final Set<String> full = new TreeSet<>();
 
     record Heard(Heartbeat beat, Map<GroupId, ReplicaStatus> replicas, long atMs, long upSinceMs) {
@@ -82,7 +83,8 @@ public final class Census {
 
     boolean shortOfMemory(String node, long nowMs) {
         Heard last = up(node, nowMs);
-        return last != null && (last.beat().memory() == Heartbeat.Memory.TIGHT || full.contains(node));
+        Heartbeat.Memory memory = last == null ? null : last.beat().memory();
+        return memory == Heartbeat.Memory.TIGHT || memory == Heartbeat.Memory.FULL;
     }
 
     long silentMs(String node, long nowMs) {

@@ -37,7 +37,6 @@ import org.slf4j.LoggerFactory;
 /** Runs one replica of the ledger, or of one of its shards, on its own thread. */
 final class LedgerMachine implements ReplicatedMachine {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
-
     private static final long REVIEW_EVERY_MS = 1_000;
     private static final long LOOK_MS = 50;
     private static final int MAX_PARKED = 50_000;
@@ -69,7 +68,6 @@ final class LedgerMachine implements ReplicatedMachine {
     private @Nullable Open open;
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
-
     private boolean tidying;
 
     LedgerMachine(GroupId group, Path folder, Replica replica, Shared node) {

@@ -31,6 +31,7 @@ final class SnapshotSchedule {
         logBytes += entryBytes;
         boolean wanted = logBytes > Math.max(LEAST_BYTES, 2 * lastStateBytes) || timeS - lastAtS > MOST_S;
         boolean due = logBytes > MOST_BYTES || (wanted && !followerBehind);
+        // Writing holds the ledger's thread, so it waits for the second after windows close.
         boolean justAfterClose =
                 Math.floorMod(timeS - settings.graceS() - 1, Math.min(settings.smallestS(), settings.flushS())) == 0;
         return (due && justAfterClose) || logBytes > 2 * MOST_BYTES;
