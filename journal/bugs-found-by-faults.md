@@ -113,7 +113,7 @@ A follower drops a segment that it has not applied only when it finds no applied
 At 3f08497 four such restarts passed. A wiped disk and a disk 4.5 minutes old did not: those nodes died four and five times,
 and were current after 193 and 218 s. The cache was only half of it. Ratis also makes a transaction for each entry that a follower
 appends, and keeps it, with the entry, until it is applied. Those are now dropped with the cache. A wiped node under overload was then
-current after 76 s, without a death. `StallTest` holds up a follower's machine and weighs the heap, and fails without either fix.
+current after 76 s, without a death. `StallTest` holds up a follower's machine and counts the entries that it keeps, and fails without either fix.
 
 ## Reads kept a wiped follower from catching up
 

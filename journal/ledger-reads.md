@@ -75,7 +75,7 @@ has the leader's appenders send a heartbeat, and is answered once a majority has
 
 Until `--reads` existed, a run had so few reads that its p99 was the worst one.
 
-The fear in the first section was right. Ratis lets heartbeats stand in for appends, so a steady stream of reads kept a leader
+The fear in the first section was right. Our appender sent a read's heartbeat by a different path from its own, and a steady stream of reads kept a leader
 from moving a wiped follower past its snapshot. A review found that, and no fault run had: see [the bugs](bugs-found-by-faults.md).
 
 ## Whole windows from bytes, and a month under load
