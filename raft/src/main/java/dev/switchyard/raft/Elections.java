@@ -1,6 +1,7 @@
 package dev.switchyard.raft;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -64,7 +65,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
         }
         if (request.getPreVote()) {
             List<Report> reports = awaitSignOfLife(request.getServerRequest());
-            waitWhile(() -> reports.stream().anyMatch(this::goesFirst));
+            waitWhile(() -> reports.stream().anyMatch(this::yieldsTo));
         }
         // A removed replica ends through its tombstone, not on one peer's word. And Ratis would discard the vote of an
         // empty log, which the gate has made safe, and which the only replica with data may need.
@@ -84,25 +85,26 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
                 .reports();
     }
 
+    private boolean yieldsTo(Report peer) {
+        Engine engine = replica.running();
+        return engine.inbound().silentMs() < RatisSettings.RIVAL_PATIENCE_MS
+                && goesFirst(replica.group(), peer, engine.report());
+    }
+
     /**
      * Two followers lose their leader at the same moment, and if both stood they would split the vote. With equal logs, the
      * one that is not loading gets a head start, and otherwise a lot that both can draw decides.
      */
-    private boolean goesFirst(Report peer) {
-        Engine engine = replica.running();
-        ReplicaId rival = peer.replica();
-        int order = Comparator.comparing(Report::unprepared)
+    static boolean goesFirst(GroupId group, Report peer, Report own) {
+        Comparator<Report> order = Comparator.comparing(Report::unprepared)
                 .thenComparing(Report::busy)
-                .compare(peer, engine.report());
-        return rival != null
-                && engine.inbound().silentMs() < RatisSettings.RIVAL_PATIENCE_MS
-                && peer.last().equals(engine.last())
-                && (order == 0 ? lotOf(rival) < lotOf(replica.id()) : order < 0);
+                .thenComparingLong(report -> lotOf(group, report));
+        return peer.replica() != null && peer.last().equals(own.last()) && order.compare(peer, own) < 0;
     }
 
-    private long lotOf(ReplicaId id) {
-        return new SplittableRandom(
-                        ((long) replica.group().value() << 32) + id.toString().hashCode())
+    private static long lotOf(GroupId group, Report report) {
+        return new SplittableRandom(((long) group.value() << 32)
+                        + String.valueOf(report.replica()).hashCode())
                 .nextLong();
     }
 

@@ -1,0 +1,95 @@
+package dev.switchyard.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.protocol.GroupId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A head start runs out, so on real replicas a pause could change who wins. These tests ask for the order itself. */
+class ElectionsTest {
+    private static final Position LAST = new Position(3, 70);
+
+    /** The lot differs from group to group, so an order that holds in all of these is not the lot's doing. */
+    private static final List<GroupId> GROUPS =
+            IntStream.range(0, 100).mapToObj(GroupId::partition).toList();
+
+    enum Follower {
+        READY(false, false),
+        ON_A_BUSY_NODE(false, true),
+        /** Its node counts as busy only from the next tick. */
+        JUST_OPENED(true, false),
+        LOADING(true, true);
+
+        private final boolean unprepared;
+        private final boolean busy;
+
+        Follower(boolean unprepared, boolean busy) {
+            this.unprepared = unprepared;
+            this.busy = busy;
+        }
+
+        Report on(String node) {
+            return on(node, LAST);
+        }
+
+        Report on(String node, Position last) {
+            return new Report(new ReplicaId(node, 0), last.term(), last, List.of(), 0, last.index(), unprepared, busy);
+        }
+    }
+
+    @Test
+    void anUnpreparedFollowerStandsAfterAPreparedOneEvenOnABusyNode() {
+        for (Follower unprepared : List.of(Follower.JUST_OPENED, Follower.LOADING)) {
+            assertStandsBefore(Follower.READY, unprepared);
+            assertStandsBefore(Follower.ON_A_BUSY_NODE, unprepared);
+        }
+    }
+
+    @Test
+    void ofTwoThatAreEquallyPreparedTheOneOnABusyNodeStandsLast() {
+        assertStandsBefore(Follower.READY, Follower.ON_A_BUSY_NODE);
+        assertStandsBefore(Follower.JUST_OPENED, Follower.LOADING);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void equalsAgreeOnALotThatFavoursNoNode(Follower both) {
+        List<GroupId> wonByA = groupsWhereFirst(both.on("a"), both.on("b"));
+        List<GroupId> wonByB = groupsWhereFirst(both.on("b"), both.on("a"));
+        assertThat(wonByA).hasSizeBetween(35, 65).doesNotContainAnyElementsOf(wonByB);
+        assertThat(wonByB).hasSize(GROUPS.size() - wonByA.size());
+    }
+
+    @Test
+    void nobodyWaitsForAFollowerWithAnotherLog() {
+        for (Position other : List.of(new Position(3, 69), new Position(3, 71), new Position(2, 70))) {
+            assertThat(groupsWhereFirst(Follower.READY.on("a", other), Follower.LOADING.on("b")))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void nobodyWaitsForATombstone() {
+        assertThat(groupsWhereFirst(Follower.READY.on("a").asTombstone(), Follower.LOADING.on("b")))
+                .isEmpty();
+    }
+
+    private static void assertStandsBefore(Follower first, Follower second) {
+        assertThat(groupsWhereFirst(first.on("a"), second.on("b")))
+                .as("%s before %s", first, second)
+                .isEqualTo(GROUPS);
+        assertThat(groupsWhereFirst(second.on("b"), first.on("a")))
+                .as("%s before %s", second, first)
+                .isEmpty();
+    }
+
+    private static List<GroupId> groupsWhereFirst(Report peer, Report own) {
+        return GROUPS.stream()
+                .filter(group -> Elections.goesFirst(group, peer, own))
+                .toList();
+    }
+}
