@@ -10,7 +10,7 @@ import java.util.concurrent.Executors;
 /** Runs a host's {@link Loading}s. Catching up goes first, since that is what gives a group its third copy back. */
 final class Loaders implements AutoCloseable {
     /** At least two, since checking a long history keeps one for minutes. */
-    private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors());
+    static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors());
 
     /** A replica that never catches up must not hold the others back for good. */
     private static final int MOST_HELD_TICKS = 30_000 / RatisSettings.TICK_MS;

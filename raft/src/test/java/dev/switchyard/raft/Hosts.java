@@ -34,8 +34,7 @@ final class Hosts implements AutoCloseable {
     private static final AtomicInteger GROUPS = new AtomicInteger();
     static final List<String> ABC = List.of("a", "b", "c");
 
-    /** Ratis names its JMX beans after the group, and tests share a JVM. */
-    final GroupId group = GroupId.partition(GROUPS.getAndIncrement());
+    final GroupId group = newGroup();
 
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     private final Path root;
@@ -52,6 +51,11 @@ final class Hosts implements AutoCloseable {
 
     Hosts(Path root) {
         this.root = root;
+    }
+
+    /** Ratis names its JMX beans after the group, and tests share a JVM. */
+    static GroupId newGroup() {
+        return GroupId.partition(GROUPS.getAndIncrement());
     }
 
     Hosts found() throws IOException {
