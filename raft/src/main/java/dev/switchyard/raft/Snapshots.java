@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,9 +33,12 @@ final class Snapshots {
 
     private final Path folder;
     private volatile @Nullable Manifest latest;
-    private volatile boolean unchecked;
+    private volatile @Nullable PutOff putOff;
     private volatile @Nullable Path condemned;
     private volatile long lastReadNs = System.nanoTime() - READER_PATIENCE_NS;
+
+    /** The files of one snapshot that {@link #load} did not read. A peer's snapshot is checked as it is copied. */
+    private record PutOff(long index, Set<String> names) {}
 
     Snapshots(Path folder) {
         this.folder = folder;
@@ -63,14 +68,19 @@ final class Snapshots {
             Disk.discard(candidate);
         }
         Manifest found = latest;
-        unchecked = found != null && found.files().stream().anyMatch(part -> later.test(part.name()));
+        Set<String> names = found == null
+                ? Set.of()
+                : found.files().stream().map(Manifest.Part::name).filter(later).collect(Collectors.toSet());
+        putOff = names.isEmpty() ? null : new PutOff(last().index(), names);
     }
 
-    private static @Nullable Manifest verified(Path snapshot, Predicate<String> later) throws IOException {
+    private static @Nullable Manifest verified(Path snapshot, Predicate<String> sizeOnly) throws IOException {
         Manifest manifest = Disk.readRecord(snapshot.resolve(MANIFEST), Manifest.class);
         if (manifest != null) {
             for (Manifest.Part part : manifest.files()) {
-                if (!(later.test(part.name()) ? part.fitsIn(filesIn(snapshot)) : part.isIntactIn(filesIn(snapshot)))) {
+                if (!(sizeOnly.test(part.name())
+                        ? part.fitsIn(filesIn(snapshot))
+                        : part.isIntactIn(filesIn(snapshot)))) {
                     return null;
                 }
             }
@@ -84,21 +94,27 @@ final class Snapshots {
     }
 
     boolean isUnchecked() {
-        return unchecked;
+        return putOff != null;
     }
 
     /** Whether the files that {@link #load} passed over are intact. It blocks, but holds no lock. */
     boolean checkRest() throws IOException {
-        unchecked = unchecked && !isIntact(last().index());
-        return !unchecked;
+        PutOff rest = putOff;
+        if (rest != null && !isIntact(rest.index(), name -> !rest.names().contains(name))) {
+            return false;
+        }
+        putOff = null;
+        return true;
     }
 
     /** One that has been replaced counts as intact, since it may be half deleted. */
     boolean isIntact(long index) throws IOException {
+        return isIntact(index, name -> false);
+    }
+
+    private boolean isIntact(long index, Predicate<String> sizeOnly) throws IOException {
         try {
-            return !Files.exists(pathOf(index))
-                    || verified(pathOf(index), name -> false) != null
-                    || index < last().index();
+            return !Files.exists(pathOf(index)) || verified(pathOf(index), sizeOnly) != null || index < last().index();
         } catch (NoSuchFileException deleted) {
             return index < last().index();
         }
