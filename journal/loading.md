@@ -81,7 +81,7 @@ nothing to prepare, and a window was 6.6 s late. Now a replica stands last if it
 
 That check had failed a second machine four times while the first was loading, at Meterline's size. The loading replicas kept their groups going each time, with
 gaps in acks of 1.7 to 3.1 s. I repeated it once after the last change, with the ledger's leader as the second: the gap was 1.9 s, and no window was over 0.4 s late,
-though none fell due in that failover. No test holds the order of standing, or the threads that urgent loads get.
+though none fell due in that failover. `ElectionsTest` holds the order of standing, and `LoadersTest` the threads that urgent loads get.
 
 The [last check](bugs-found-by-faults.md#three-checks-of-the-same-plans) had no restart over 30 s on the plans that had missed. At Meterline's size a node has
 caught up in 9 to 29 s, and is `current` in 21 to 80.
