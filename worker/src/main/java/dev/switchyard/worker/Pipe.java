@@ -1,8 +1,6 @@
 package dev.switchyard.worker;
 
-import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Settings;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -15,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Messages between a node and its worker process, over the worker's standard input and output. */
 public final class Pipe {
-    /** Sent in {@link Setup}, since the files under a running node can be replaced by another release's. */
-    public static final int FORMAT = 2;
-
     private static final int BUFFER_BYTES = 64 * 1024;
     /** Set in a message's kind if its body is in the {@link SharedBuffer}, and only its place follows. */
     private static final int SHARED = 0x80;
@@ -25,9 +20,9 @@ public final class Pipe {
     private static final Kind[] KINDS = Kind.values();
 
     public enum Kind {
-        /** To the worker, first: a {@link Setup}. */
+        /** To the worker, first: a {@link Bodies.Setup}. */
         SETUP,
-        /** To the worker: a task and a checkpoint. */
+        /** To the worker: an {@link Bodies.Open}. */
         OPEN,
         /** To the worker: the log entry whose index is the message's number. */
         ENTRY,
@@ -46,13 +41,6 @@ public final class Pipe {
 
     /** A message about one run is named by its task's attempt; any other by 0. */
     public record Message(Kind kind, long attempt, long number, Bytes body) {}
-
-    /** The jar is null for the stock job. */
-    public record Setup(
-            int format,
-            Settings settings,
-            Build build,
-            @Nullable String jar) {}
 
     private final DataInputStream in;
     private final DataOutputStream out;

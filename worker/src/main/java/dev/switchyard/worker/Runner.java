@@ -1,15 +1,12 @@
 package dev.switchyard.worker;
 
 import dev.switchyard.core.block.BlockReader;
-import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Computation;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Json;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
 import java.util.HashMap;
@@ -36,7 +33,7 @@ final class Runner implements Runnable {
         }
     }
 
-    private final Pipe.Setup setup;
+    private final Bodies.Setup setup;
     private final JobLoader jobs;
     private final Consumer<Message> out;
     private final BlockingQueue<Message> queue = new LinkedBlockingQueue<>();
@@ -49,7 +46,7 @@ final class Runner implements Runnable {
     private int seenOffset;
     private int stillFor;
 
-    Runner(Pipe.Setup setup, JobLoader jobs, Consumer<Message> out) {
+    Runner(Bodies.Setup setup, JobLoader jobs, Consumer<Message> out) {
         this.setup = setup;
         this.jobs = jobs;
         this.out = out;
@@ -65,7 +62,7 @@ final class Runner implements Runnable {
             while (true) {
                 Message message = queue.take();
                 switch (message.kind()) {
-                    case OPEN -> open(new Decoder(message.body()));
+                    case OPEN -> open(Bodies.Open.decode(message.body()));
                     case ENTRY -> apply(message);
                     default -> runs.remove(message.attempt());
                 }
@@ -75,17 +72,17 @@ final class Runner implements Runnable {
         }
     }
 
-    private void open(Decoder in) {
-        Task task = in.getJson(Task.class);
+    private void open(Bodies.Open open) {
+        Task task = open.task();
         Consumer<Commit> commits = commit -> {
             Encoder body = new Encoder(commit.bytes());
             commit.write(body);
             out.accept(new Message(Kind.COMMIT, task.attempt(), 0, body.bytes()));
         };
-        Checkpoint from = Checkpoint.decode(in.getRest());
+
         String build = setup.build().id();
-        Computation computation =
-                new Computation(setup.settings(), task, from, jobs.create(), build, Computation.CHUNK_BYTES, commits);
+        Computation computation = new Computation(
+                setup.settings(), task, open.from(), jobs.create(), build, Computation.CHUNK_BYTES, commits);
         runs.put(task.attempt(), new Run(task, computation));
     }
 
@@ -123,7 +120,7 @@ final class Runner implements Runnable {
         }
         WorkerReport.Stuck stuck = new WorkerReport.Stuck(
                 run.task.partition(), event.tenant(), event.meter(), event.source(), event.id(), event.time(), error);
-        out.accept(new Message(Kind.STUCK, run.task.attempt(), 0, Json.encode(stuck)));
+        out.accept(new Message(Kind.STUCK, run.task.attempt(), 0, Bodies.encode(stuck)));
         return true;
     }
 

@@ -3,7 +3,6 @@ package dev.switchyard.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Json;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
 import java.io.FileDescriptor;
@@ -70,7 +69,7 @@ public final class WorkerMain {
     }
 
     private void serve() throws IOException {
-        Pipe.Setup setup = Json.decode(pipe.read().body(), Pipe.Setup.class);
+        Bytes setup = pipe.read().body();
         // Loading runs the job's code, which may hang. This thread must go on reading, to see the node die.
         CompletableFuture<Void> loaded =
                 CompletableFuture.runAsync(() -> load(setup), task -> new Thread(task, "load").start());
@@ -88,12 +87,11 @@ public final class WorkerMain {
         }
     }
 
-    private void load(Pipe.Setup setup) {
+    private void load(Bytes body) {
+        Bodies.Setup setup;
         JobLoader jobs;
         try {
-            if (setup.format() != Pipe.FORMAT) {
-                throw new IllegalStateException("the node runs another release than its files: restart it");
-            }
+            setup = Bodies.Setup.decode(body);
             jobs = new JobLoader(setup.jar(), setup.build().settings());
             jobs.create();
         } catch (Throwable e) {

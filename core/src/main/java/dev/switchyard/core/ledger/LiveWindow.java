@@ -167,7 +167,7 @@ final class LiveWindow {
         live.position = header.position();
         live.amendedAtS.addAll(header.amendedAtS());
         header.builds().forEach((version, ids) -> ids.forEach(id -> live.credit(version, id)));
-        live.table.get().addAll(in.getBytes());
+        live.table.add(Share.all(Bytes.of(in.getBytes().copy())));
         in.getList(each -> new Amendment(
                         each.getVarint(),
                         each.getString(),

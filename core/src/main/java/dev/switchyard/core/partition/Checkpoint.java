@@ -1,5 +1,6 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.timeline.EpochJson;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -31,7 +32,7 @@ public record Checkpoint(
                 in.getVarint(),
                 in.getVarint(),
                 in.getVarint(),
-                in.getJson(Routing.class),
+                EpochJson.routing(in.getBytes()),
                 in.getList(Parked::read));
     }
 }

@@ -35,7 +35,7 @@ public record Advance(long afterS, long afterEpoch, List<Epoch> epochs, long[] t
     public static Advance read(Decoder in) {
         long afterS = in.getVarint();
         long afterEpoch = in.getVarint();
-        List<Epoch> epochs = in.getList(item -> item.getJson(Epoch.class));
+        List<Epoch> epochs = in.getList(item -> EpochJson.epoch(item.getBytes()));
         long[] ticksS = new long[in.getInt()];
         for (int i = 0; i < ticksS.length; i++) {
             ticksS[i] = (i == 0 ? afterS : ticksS[i - 1]) + in.getVarint();

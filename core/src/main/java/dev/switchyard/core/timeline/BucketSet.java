@@ -24,12 +24,12 @@ public final class BucketSet {
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    static BucketSet fromBytes(byte[] bytes) {
+    public static BucketSet fromBytes(byte[] bytes) {
         return new BucketSet(BitSet.valueOf(bytes));
     }
 
     @JsonValue
-    byte[] toBytes() {
+    public byte[] toBytes() {
         return bits.toByteArray();
     }
 

@@ -10,6 +10,7 @@ import dev.switchyard.core.ledger.ShardReporter;
 import dev.switchyard.core.ledger.Standing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
@@ -69,6 +70,8 @@ final class LedgerMachine implements ReplicatedMachine {
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
     private boolean tidying;
+    /** Whether it has yet to catch up after a start. That goes first, so the rows that no entry needs wait. */
+    private boolean starting;
 
     LedgerMachine(GroupId group, Path folder, Replica replica, Shared node) {
         this.group = group;
@@ -104,6 +107,7 @@ final class LedgerMachine implements ReplicatedMachine {
             state.limitMemory(node.memoryLimitBytes.getAsLong());
             long stateBytes = snapshot == null ? 0 : LedgerSnapshot.read(snapshot, state);
             open = new Open(state, sealed);
+            starting = true;
             snapshots.restart(state.timeS(), stateBytes);
         });
     }
@@ -116,11 +120,17 @@ final class LedgerMachine implements ReplicatedMachine {
             if (snapshots.isDueAfter(entry.length(), state().timeS(), replica.hasMemberBehind())) {
                 snapshot(index);
             }
-            if (!tidying) {
+            starting = starting && isCatchingUp();
+            if (!tidying && !starting) {
                 tidying = true;
                 loop.execute(this::tidy);
             }
         });
+    }
+
+    private boolean isCatchingUp() {
+        ReplicaStatus status = replica.status();
+        return !status.leading() && !status.loading() && !status.current();
     }
 
     /** A step at a time, so that entries and questions get in between. */

@@ -9,10 +9,9 @@ import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
-import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.worker.Bodies;
 import dev.switchyard.worker.Pipe;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
@@ -66,8 +65,8 @@ public final class WorkerProcess implements AutoCloseable {
         builder.environment().keySet().removeIf(variable -> variable.startsWith("SWITCHYARD_"));
         process = builder.start();
         pipe = new Pipe(process.getInputStream(), process.getOutputStream());
-        Pipe.Setup setup = new Pipe.Setup(Pipe.FORMAT, settings, build, jar == null ? null : jar.toString());
-        outbox.add(new Message(Kind.SETUP, 0, 0, Json.encode(setup)));
+        Bodies.Setup setup = new Bodies.Setup(settings, build, jar == null ? null : jar.toString());
+        outbox.add(new Message(Kind.SETUP, 0, 0, setup.encode()));
         writer = daemon("to " + name, this::write);
         writer.start();
         daemon("from " + name, this::read).start();
@@ -84,11 +83,7 @@ public final class WorkerProcess implements AutoCloseable {
 
     public void open(Task task, Checkpoint from, RunListener listener) {
         runs.put(task.attempt(), listener);
-        outbox.add(new Message(
-                Kind.OPEN,
-                task.attempt(),
-                0,
-                new Encoder().putJson(task).putRaw(from.encode()).bytes()));
+        outbox.add(new Message(Kind.OPEN, task.attempt(), 0, new Bodies.Open(task, from).encode()));
         if (ended) {
             end(task.attempt(), null);
         }
@@ -163,7 +158,7 @@ public final class WorkerProcess implements AutoCloseable {
             }
             case LOAD_ERROR -> loadError = new String(message.body().array(), UTF_8);
             case BEAT -> busyShare = message.number() / 1000.0;
-            case STUCK -> end(message.attempt(), Json.decode(message.body(), WorkerReport.Stuck.class));
+            case STUCK -> end(message.attempt(), Bodies.decodeStuck(message.body()));
             case COMMIT ->
                 Optional.ofNullable(run).ifPresent(open -> open.committed(Commit.read(new Decoder(message.body()))));
             case CREDIT -> Optional.ofNullable(run).ifPresent(open -> open.credited(message.number()));

@@ -1,0 +1,69 @@
+package dev.switchyard.core.timeline;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads the epochs in a partition's log and checkpoints without a mapper, which would be most of a worker's start. */
+public final class EpochJson {
+    private static final JsonFactory PARSERS = new JsonFactory();
+
+    private EpochJson() {}
+
+    static Epoch epoch(Bytes json) {
+        return epochsIn(json, 0).get(0);
+    }
+
+    public static Routing routing(Bytes json) {
+        return new Routing(epochsIn(json, 2));
+    }
+
+    /** Takes each object at that depth for an epoch. */
+    private static List<Epoch> epochsIn(Bytes json, int depth) {
+        List<Epoch> epochs = new ArrayList<>();
+        try (JsonParser in = PARSERS.createParser(json.array(), json.offset(), json.length())) {
+            while (in.nextToken() != null) {
+                if (in.isExpectedStartObjectToken() && in.getParsingContext().getNestingDepth() == depth + 1) {
+                    epochs.add(readEpoch(in));
+                }
+            }
+        } catch (IOException | IllegalArgumentException e) {
+            throw new MalformedException("not a valid epoch: " + e.getMessage(), e);
+        }
+        return List.copyOf(epochs);
+    }
+
+    private static Epoch readEpoch(JsonParser in) throws IOException {
+        long number = 0;
+        long effectiveFromS = 0;
+        Map<String, BucketSet> owners = Map.of();
+        Map<String, BucketSet> shadows = Map.of();
+        while (in.nextToken() == JsonToken.FIELD_NAME) {
+            in.nextToken();
+            switch (in.currentName()) {
+                case "number" -> number = in.getLongValue();
+                case "effective_from_s" -> effectiveFromS = in.getLongValue();
+                case "owners" -> owners = readBuckets(in);
+                case "shadows" -> shadows = readBuckets(in);
+                default -> in.skipChildren();
+            }
+        }
+        return new Epoch(number, effectiveFromS, owners, shadows);
+    }
+
+    private static Map<String, BucketSet> readBuckets(JsonParser in) throws IOException {
+        Map<String, BucketSet> byVersion = new HashMap<>();
+        while (in.nextToken() == JsonToken.FIELD_NAME) {
+            in.nextToken();
+            byVersion.put(in.currentName(), BucketSet.fromBytes(in.getBinaryValue()));
+        }
+        return byVersion;
+    }
+}
