@@ -26,6 +26,7 @@ import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
+import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
@@ -95,11 +96,22 @@ public final class Node implements AutoCloseable {
         Loop watcher = keep(new Loop("room"));
         DiskSpace disk = new DiskSpace(config.data(), watcher);
         IdentityRoom memory = new IdentityRoom();
+        StrainGauge gauge = new StrainGauge();
+        watcher.every(1000, gauge::look);
         ControlPlane control = keep(new ControlPlane(
-                config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, disk::isLow, memory::state));
+                config,
+                rpc,
+                peerPort,
+                caller,
+                ledger,
+                wall::millis,
+                workers::reports,
+                disk::isLow,
+                memory::state,
+                gauge::strain));
         CommitSender sender = keep(new CommitSender(ledger));
-        Partitions partitions =
-                keep(new Partitions(config.data().resolve("identities"), config, control, wall, disk, workers, sender));
+        Partitions partitions = keep(new Partitions(
+                config.data().resolve("identities"), config, control, wall, disk, gauge, workers, sender));
         watcher.every(200, () -> memory.look(partitions.identities(), partitions.replicas()));
         LedgerService ledgerService = new LedgerService(config.data(), config.charter(), pool, ledger, peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, pool);

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,11 @@ public final class Census {
         Heard last = up(node, nowMs);
         Heartbeat.Memory memory = last == null ? null : last.beat().memory();
         return memory == Heartbeat.Memory.TIGHT || memory == Heartbeat.Memory.FULL;
+    }
+
+    Heartbeat.Strain strain(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return Objects.requireNonNullElse(last == null ? null : last.beat().strain(), Heartbeat.Strain.NONE);
     }
 
     long silentMs(String node, long nowMs) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param configRevision that of its copy
  * @param diskLow whether its partitions refuse events for lack of room
  * @param memory for identities; null from a release that has no limit
+ * @param strain null from a release that does not measure it
  */
 public record Heartbeat(
         Member member,
@@ -20,7 +21,8 @@ public record Heartbeat(
         List<ReplicaStatus> replicas,
         List<WorkerReport> workers,
         boolean diskLow,
-        @Nullable Memory memory) {
+        @Nullable Memory memory,
+        @Nullable Strain strain) {
     /** A move copies a whole log, so few run into a node at once. */
     public static final int MOVES_INTO_A_NODE = 2;
 
@@ -29,6 +31,15 @@ public record Heartbeat(
         /** It could not hold the replicas that would be moved to it. */
         TIGHT,
         FULL
+    }
+
+    /**
+     * @param cpu the busy share of its machine's cores in the last few seconds
+     * @param slow whether its leaders have kept most senders waiting for those seconds
+     * @param slowOfLate whether they have within the last minute
+     */
+    public record Strain(double cpu, boolean slow, boolean slowOfLate) {
+        static final Strain NONE = new Strain(0, false, false);
     }
 
     /** Whether a node with these replicas has no use for workers yet: it leads nothing, and is given nothing to lead. */
@@ -40,6 +51,6 @@ public record Heartbeat(
     /** Of a node with room. */
     public Heartbeat(
             Member member, long wallMs, long configRevision, List<ReplicaStatus> replicas, List<WorkerReport> workers) {
-        this(member, wallMs, configRevision, replicas, workers, false, Memory.SPARE);
+        this(member, wallMs, configRevision, replicas, workers, false, Memory.SPARE, null);
     }
 }

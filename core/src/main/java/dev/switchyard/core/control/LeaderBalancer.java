@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** One round of handing leadership from draining and busy nodes to idle ones. A leader does its group's work. */
+/** One round of handing leadership from draining, slow and busy nodes to idle ones. A leader does its group's work. */
 final class LeaderBalancer {
     private static final int HANDOVERS_FROM_A_NODE = 4;
     /** From this many nodes on, control and the ledger get nodes with less else to do. */
@@ -24,6 +24,12 @@ final class LeaderBalancer {
     /** A handover between busy nodes can cost senders more than the election did, and a restart would undo it anyway. */
     private static final long FAILOVER_MS = 60_000;
 
+    /** A machine that is less busy than this has room for a leader. */
+    private static final double SPARE_CPU = 0.7;
+
+    /** One that is busier takes leaders only from a machine that is busier still, by this much. */
+    private static final double CPU_MARGIN = 0.1;
+
     private final Roster roster;
     private final Census census;
     private final long nowMs;
@@ -32,17 +38,26 @@ final class LeaderBalancer {
 
     private final Map<String, Integer> handed = new HashMap<>();
     private final boolean calm;
+    private final boolean failingOver;
 
     LeaderBalancer(Settings settings, long logTimeS, Roster roster, Census census, long nowMs) {
         leaders = new TreeMap<>(census.leaders(nowMs));
         long untilCloseS = settings.smallestS() - Math.floorMod(logTimeS - settings.graceS(), settings.smallestS());
         calm = logTimeS % settings.flushS() <= MOST_REPLAY_S
-                && untilCloseS >= Math.min(LEAST_UNTIL_CLOSE_S, settings.smallestS() / 2)
-                && !census.failingOver(roster, leaders, FAILOVER_MS, nowMs);
+                && untilCloseS >= Math.min(LEAST_UNTIL_CLOSE_S, settings.smallestS() / 2);
+        failingOver = census.failingOver(roster, leaders, FAILOVER_MS, nowMs);
         this.roster = roster;
         this.census = census;
         this.nowMs = nowMs;
-        leaders.forEach((group, lead) -> load.merge(lead.node(), weight(group), Integer::sum));
+        leaders.forEach((group, lead) -> {
+            load.merge(lead.node(), weight(group), Integer::sum);
+            // The ledger's followers add up every row too.
+            if (!group.isPartition() && !group.equals(GroupId.CONTROL)) {
+                roster.nodesOf(group).stream()
+                        .filter(node -> !node.equals(lead.node()))
+                        .forEach(node -> load.merge(node, weight(group) / 2, Integer::sum));
+            }
+        });
     }
 
     /** By the node that leads now. */
@@ -51,7 +66,7 @@ final class LeaderBalancer {
         leaders.forEach((group, lead) -> {
             List<Errand> ofNode = errands.computeIfAbsent(lead.node(), node -> new ArrayList<>());
             if (ofNode.size() < HANDOVERS_FROM_A_NODE && !roster.moves().containsKey(group)) {
-                heir(group, lead.node()).ifPresent(to -> {
+                heir(group, lead.node(), ofNode.size()).ifPresent(to -> {
                     ofNode.add(new Errand(group, null, to));
                     handed.merge(to, 1, Integer::sum);
                     load.merge(to, weight(group), Integer::sum);
@@ -62,7 +77,7 @@ final class LeaderBalancer {
         return errands;
     }
 
-    private Optional<String> heir(GroupId group, String from) {
+    private Optional<String> heir(GroupId group, String from, int given) {
         boolean forced = roster.draining(from)
                 || census.diskLow(from, nowMs)
                 || (group.equals(GroupId.CONTROL) && large() && leads(from, GroupId.LEDGER));
@@ -73,9 +88,34 @@ final class LeaderBalancer {
         return roster.nodesOf(group).stream()
                 .filter(node -> !node.equals(from) && census.current(group, node, nowMs))
                 .filter(node -> ReplicaBalancer.takesWork(roster, census, node, nowMs))
-                .filter(node -> forced || isReadyForMore(node))
-                .min(Comparator.comparingInt(this::loadOf))
-                .filter(node -> forced || loadOf(from) > loadOf(node) + 1);
+                .filter(node ->
+                        forced || (isReadyForMore(node) && (relieves(node, from, given) || evensOut(node, from))))
+                .min(Comparator.comparingInt(this::loadOf));
+    }
+
+    /** Most batches wait for every partition, so one slow node holds up all senders. It gives a quarter of its load a round. */
+    private boolean relieves(String node, String from, int given) {
+        Heartbeat.Strain heir = census.strain(node, nowMs);
+        return census.strain(from, nowMs).slow()
+                && given < Math.max(1, (loadOf(from) + given) / 4)
+                && !heir.slowOfLate()
+                && heir.cpu() < SPARE_CPU;
+    }
+
+    /** A node that has just started is busy without leading anything, and would keep senders waiting. */
+    private boolean evensOut(String node, String from) {
+        Heartbeat.Strain heir = census.strain(node, nowMs);
+        Heartbeat.Strain giver = census.strain(from, nowMs);
+        boolean room = heir.cpu() < Math.max(SPARE_CPU, giver.cpu() - CPU_MARGIN) || shareAMachine(node, from);
+        return !failingOver && loadOf(from) > loadOf(node) + 1 && room && (!heir.slowOfLate() || giver.slow());
+    }
+
+    private boolean shareAMachine(String node, String other) {
+        return roster.members(List.of(node, other)).stream()
+                        .map(Member::host)
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     /**

@@ -43,6 +43,7 @@ final class Rig {
     final Map<String, Member> nodes = new TreeMap<>();
     final Set<String> lowDisks = new HashSet<>();
     final Map<String, Heartbeat.Memory> memories = new HashMap<>();
+    final Map<String, Heartbeat.Strain> strains = new HashMap<>();
     final Set<String> behindInLedger = new HashSet<>();
     final Set<String> down = new HashSet<>();
     final Map<String, Long> skewMs = new HashMap<>();
@@ -219,7 +220,8 @@ final class Rig {
                                 statuses.getOrDefault(name, List.of()),
                                 workers(name),
                                 lowDisks.contains(name),
-                                memories.getOrDefault(name, Heartbeat.Memory.SPARE)),
+                                memories.getOrDefault(name, Heartbeat.Memory.SPARE),
+                                strains.get(name)),
                         nowMs);
                 for (Errand errand : leader.takeErrands(name)) {
                     replicas.compute(

@@ -82,7 +82,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
             LongSupplier wallMs,
             Supplier<List<WorkerReport>> workers,
             BooleanSupplier diskLow,
-            Supplier<Heartbeat.Memory> memory)
+            Supplier<Heartbeat.Memory> memory,
+            Supplier<Heartbeat.Strain> strain)
             throws IOException {
         this.config = config;
         this.rpc = rpc;
@@ -90,7 +91,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         this.ledger = ledger;
         folder = new ControlFolder(config);
         copy = new ViewCopy(config.charter(), folder.view(), disk);
-        steward = new Steward(config, copy, wallMs, workers, diskLow, memory);
+        steward = new Steward(config, copy, wallMs, workers, diskLow, memory, strain);
         poller = new Poller(config, rpc, copy, steward);
         jars = new Jars(folder.jars(), caller, disk);
         register(peers);

@@ -36,6 +36,7 @@ final class Steward {
     private final Supplier<List<WorkerReport>> workers;
     private final BooleanSupplier diskLow;
     private final Supplier<Heartbeat.Memory> memory;
+    private final Supplier<Heartbeat.Strain> strain;
     private final Set<GroupId> busy = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ReplicaHost host;
 
@@ -45,9 +46,11 @@ final class Steward {
             LongSupplier wallMs,
             Supplier<List<WorkerReport>> workers,
             BooleanSupplier diskLow,
-            Supplier<Heartbeat.Memory> memory) {
+            Supplier<Heartbeat.Memory> memory,
+            Supplier<Heartbeat.Strain> strain) {
         this.diskLow = diskLow;
         this.memory = memory;
+        this.strain = strain;
         this.config = config;
         this.copy = copy;
         this.wallMs = wallMs;
@@ -69,7 +72,8 @@ final class Steward {
                 statuses,
                 reports,
                 diskLow.getAsBoolean(),
-                memory.get());
+                memory.get(),
+                strain.get());
     }
 
     /** Creates the founding replicas that are missing, unless the cluster knows that this node has run before. */

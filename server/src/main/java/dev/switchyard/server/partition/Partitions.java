@@ -17,6 +17,7 @@ import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.Pools;
+import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.server.worker.Workers;
 import java.nio.file.Path;
@@ -65,6 +66,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     }
 
     private final Path folder;
+    private final StrainGauge gauge;
 
     private final Shared shared;
     private final List<Loop> loops;
@@ -81,9 +83,11 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             ClusterLink link,
             Clock wall,
             DiskSpace disk,
+            StrainGauge gauge,
             Workers workers,
             CommitSender sender) {
         this.folder = folder;
+        this.gauge = gauge;
 
         Charter charter = config.charter();
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
@@ -133,9 +137,14 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         }
         int bytes = events.length();
         heldBytes.addAndGet(bytes);
+        long askedMs = Loop.nowMs();
+        gauge.asked();
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
         machine.submit(events, verdicts -> {
             heldBytes.addAndGet(-bytes);
+            if (verdicts.outcome() == Verdicts.Outcome.JUDGED) {
+                gauge.judged(Loop.nowMs() - askedMs);
+            }
             reply.complete(verdicts);
         });
         return reply;
