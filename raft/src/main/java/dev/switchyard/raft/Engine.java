@@ -61,6 +61,10 @@ final class Engine implements AutoCloseable {
     private final AtomicInteger handovers = new AtomicInteger();
     private final AtomicBoolean condemned = new AtomicBoolean();
     private final Laggards laggards = new Laggards();
+    private volatile @Nullable Members members;
+
+    /** Kept, because every look at the status asks for them. */
+    private record Members(RaftConfiguration of, List<ReplicaId> ids) {}
 
     /** Ratis checks every entry as it loads, so the files are read twice only when it finds damage. */
     static Engine start(RatisReplica replica, ReplicaFolder folder, Snapshots snapshots, MachineDriver driver)
@@ -183,7 +187,13 @@ final class Engine implements AutoCloseable {
     }
 
     List<ReplicaId> members() {
-        return ReplicaId.membersOf(division.getRaftConf());
+        RaftConfiguration configuration = division.getRaftConf();
+        Members known = members;
+        if (known == null || !known.of.equals(configuration)) {
+            known = new Members(configuration, ReplicaId.membersOf(configuration));
+            members = known;
+        }
+        return known.ids;
     }
 
     /** False for a newcomer that is catching up, and from the start of a change that removes it. */

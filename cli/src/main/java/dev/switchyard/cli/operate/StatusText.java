@@ -106,7 +106,8 @@ final class StatusText {
                     (node.up() ? "up" : "DOWN")
                             + (node.draining() ? ", draining" : "")
                             + (node.diskLow() ? ", disk low" : "")
-                            + (node.memoryLow() ? ", memory low" : ""),
+                            + (node.memoryLow() ? ", memory low" : "")
+                            + (node.slow() ? ", slow" : ""),
                     node.host() + ":" + node.port(),
                     node.zone(),
                     node.replicas(),

@@ -25,10 +25,10 @@ final class LeaderBalancer {
     private static final long FAILOVER_MS = 60_000;
 
     /** A machine that is less busy than this has room for a leader. */
-    private static final double SPARE_CPU = 0.7;
+    private static final double SPARE_CPU = 0.65;
 
     /** One that is busier takes leaders only from a machine that is busier still, by this much. */
-    private static final double CPU_MARGIN = 0.1;
+    private static final double CPU_MARGIN = 0.2;
 
     private final Roster roster;
     private final Census census;

@@ -220,7 +220,8 @@ public record StatusReport(
                     replicas.getOrDefault(name, 0),
                     leaders.getOrDefault(name, 0),
                     census.diskLow(name, nowMs),
-                    census.shortOfMemory(name, nowMs)));
+                    census.shortOfMemory(name, nowMs),
+                    census.strain(name, nowMs).slowOfLate()));
         }
         return nodes;
     }

@@ -17,7 +17,7 @@ public final class StrainGauge {
     private static final int REST_LOOKS = 60;
 
     private final DoubleSupplier cpuLoad;
-    private final double[] recentCpu = {1, 1, 1};
+    private final double[] recentCpu = {1, 1, 1, 1, 1};
     private final AtomicInteger asked = new AtomicInteger();
     private final AtomicInteger prompt = new AtomicInteger();
     private int looks;

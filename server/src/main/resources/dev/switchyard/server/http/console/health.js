@@ -54,7 +54,12 @@ export function showVersions(status) {
 }
 
 function statePill(node) {
-  const warnings = [node.draining && "draining", node.disk_low && "disk low", node.memory_low && "memory low"];
+  const warnings = [
+    node.draining && "draining",
+    node.disk_low && "disk low",
+    node.memory_low && "memory low",
+    node.slow && "slow",
+  ];
   const warning = warnings.filter(Boolean).join(", ");
   return !node.up ? pill("bad", "down") : warning ? pill("warn", warning) : pill("good", "up");
 }

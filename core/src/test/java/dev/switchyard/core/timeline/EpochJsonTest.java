@@ -1,0 +1,47 @@
+package dev.switchyard.core.timeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.Partitioner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** The mapper writes what is stored, so this must read whatever it does. */
+class EpochJsonTest {
+    @Test
+    void itReadsWhatTheMapperWrites() {
+        Random random = new Random(1);
+        List<Epoch> epochs = new ArrayList<>(List.of(Epoch.first("v1")));
+        for (int number = 2; number < 50; number++) {
+            BucketSet some = BucketSet.of(random.ints(1 + random.nextInt(2000), 0, Partitioner.BUCKETS));
+            // A version may be named like a field.
+            Map<String, BucketSet> owners = Map.of("owners", some, "v" + number, some.complement());
+            Map<String, BucketSet> shadows = random.nextBoolean() ? Map.of() : Map.of("number", some);
+            epochs.add(new Epoch(number, 4_000_000_000L + number, owners, shadows));
+        }
+        assertThat(epochs).allMatch(epoch -> EpochJson.epoch(Json.encode(epoch)).equals(epoch));
+        assertThat(List.of(Routing.EMPTY, new Routing(epochs)))
+                .allMatch(routing -> EpochJson.routing(Json.encode(routing)).equals(routing));
+    }
+
+    @Test
+    void itSkipsFieldsThatItDoesNotKnowAndRefusesACutText() {
+        String text = new String(Json.encode(Epoch.first("v1")).copy(), UTF_8);
+        assertThat(EpochJson.epoch(bytes("{\"later\":{\"number\":[9]}," + text.substring(1))))
+                .isEqualTo(Epoch.first("v1"));
+        assertThatThrownBy(() -> EpochJson.epoch(bytes(text.substring(0, text.length() - 1))))
+                .isInstanceOf(MalformedException.class);
+    }
+
+    private static Bytes bytes(String text) {
+        return Bytes.of(text.getBytes(UTF_8));
+    }
+}
