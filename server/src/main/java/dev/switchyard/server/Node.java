@@ -11,6 +11,7 @@ import dev.switchyard.raft.RatisHost;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.server.audit.Audits;
 import dev.switchyard.server.control.ControlPlane;
+import dev.switchyard.server.control.Vitals;
 import dev.switchyard.server.http.HttpApi;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ingest.Ingest;
@@ -98,17 +99,9 @@ public final class Node implements AutoCloseable {
         IdentityRoom memory = new IdentityRoom();
         StrainGauge gauge = new StrainGauge();
         watcher.every(1000, gauge::look);
-        ControlPlane control = keep(new ControlPlane(
-                config,
-                rpc,
-                peerPort,
-                caller,
-                ledger,
-                wall::millis,
-                workers::reports,
-                disk::isLow,
-                memory::state,
-                gauge::strain));
+        Supplier<Vitals> vitals = () -> new Vitals(disk.isLow(), memory.state(), gauge.strain());
+        ControlPlane control =
+                keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
         CommitSender sender = keep(new CommitSender(ledger));
         Partitions partitions = keep(new Partitions(
                 config.data().resolve("identities"), config, control, wall, disk, gauge, workers, sender));

@@ -5,7 +5,6 @@ import dev.switchyard.client.internal.Loops;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
 import dev.switchyard.core.control.Grant;
-import dev.switchyard.core.control.Heartbeat;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
@@ -39,7 +38,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +79,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
             LedgerClient ledger,
             LongSupplier wallMs,
             Supplier<List<WorkerReport>> workers,
-            BooleanSupplier diskLow,
-            Supplier<Heartbeat.Memory> memory,
-            Supplier<Heartbeat.Strain> strain)
+            Supplier<Vitals> vitals)
             throws IOException {
         this.config = config;
         this.rpc = rpc;
@@ -91,7 +87,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         this.ledger = ledger;
         folder = new ControlFolder(config);
         copy = new ViewCopy(config.charter(), folder.view(), disk);
-        steward = new Steward(config, copy, wallMs, workers, diskLow, memory, strain);
+        steward = new Steward(config, copy, wallMs, workers, vitals);
         poller = new Poller(config, rpc, copy, steward);
         jars = new Jars(folder.jars(), caller, disk);
         register(peers);

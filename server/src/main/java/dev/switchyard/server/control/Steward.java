@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +33,7 @@ final class Steward {
     private final ViewCopy copy;
     private final LongSupplier wallMs;
     private final Supplier<List<WorkerReport>> workers;
-    private final BooleanSupplier diskLow;
-    private final Supplier<Heartbeat.Memory> memory;
-    private final Supplier<Heartbeat.Strain> strain;
+    private final Supplier<Vitals> vitals;
     private final Set<GroupId> busy = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ReplicaHost host;
 
@@ -45,12 +42,8 @@ final class Steward {
             ViewCopy copy,
             LongSupplier wallMs,
             Supplier<List<WorkerReport>> workers,
-            BooleanSupplier diskLow,
-            Supplier<Heartbeat.Memory> memory,
-            Supplier<Heartbeat.Strain> strain) {
-        this.diskLow = diskLow;
-        this.memory = memory;
-        this.strain = strain;
+            Supplier<Vitals> vitals) {
+        this.vitals = vitals;
         this.config = config;
         this.copy = copy;
         this.wallMs = wallMs;
@@ -65,15 +58,16 @@ final class Steward {
         List<ReplicaStatus> statuses =
                 replicas().values().stream().map(Replica::status).toList();
         List<WorkerReport> reports = host == null ? List.of() : workers.get();
+        Vitals now = vitals.get();
         return new Heartbeat(
                 config.self(),
                 wallMs.getAsLong(),
                 copy.get().config().revision(),
                 statuses,
                 reports,
-                diskLow.getAsBoolean(),
-                memory.get(),
-                strain.get());
+                now.diskLow(),
+                now.memory(),
+                now.strain());
     }
 
     /** Creates the founding replicas that are missing, unless the cluster knows that this node has run before. */

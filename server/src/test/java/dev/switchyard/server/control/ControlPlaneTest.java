@@ -146,8 +146,7 @@ class ControlPlaneTest {
                 null,
                 () -> 0,
                 List::of,
-                () -> false,
-                () -> Heartbeat.Memory.SPARE);
+                () -> new Vitals(false, Heartbeat.Memory.SPARE, new Heartbeat.Strain(0, false, false)));
         plane.start(new Host());
         return plane;
     }
