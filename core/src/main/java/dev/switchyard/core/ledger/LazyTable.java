@@ -1,8 +1,11 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
 import java.util.ArrayDeque;
+import java.util.function.IntFunction;
 
 /**
  * A table that puts off adding rows until it is read, or until the ledger has time. All workers flush at one tick, and
@@ -28,11 +31,13 @@ final class LazyTable {
 
     /** Adds a few rows. Returns false if there were none. */
     boolean step() {
-        Share next = backlog.poll();
+        Share next = backlog.peek();
         if (next == null) {
             return false;
         }
         Bytes rest = next.addTo(table, STEP_BYTES);
+        // Only now, so that a block which throws does so for every caller.
+        backlog.remove();
         backlogBytes -= next.rows().length() - rest.length();
         if (!rest.isEmpty()) {
             backlog.addFirst(new Share(rest, next.buckets()));
@@ -45,6 +50,28 @@ final class LazyTable {
         while (!backlog.isEmpty()) {
             step();
         }
+        return table;
+    }
+
+    /** Leaves the backlog as it is. */
+    long[] countsByBucket() {
+        long[] counts = new long[Partitioner.BUCKETS];
+        table.forEach(row -> counts[table.bucket(row)] += table.count(row));
+        for (Share share : backlog) {
+            for (RowReader row = new RowReader(share.own()); row.next(); ) {
+                counts[row.bucket()] += row.count();
+            }
+        }
+        return counts;
+    }
+
+    /** For after the last row. Any thread may call the result, and the first call adds the backlog. */
+    IntFunction<Bytes> blocks() {
+        return bucket -> indexed().block(bucket);
+    }
+
+    private synchronized RowTable indexed() {
+        get().index();
         return table;
     }
 

@@ -121,16 +121,11 @@ final class LiveWindow {
 
     /** For after the last row. Any thread may call the result. */
     IntFunction<Bytes> blocks() {
-        RowTable all = table.get();
-        all.index();
-        return all::block;
+        return table.blocks();
     }
 
     long[] countsByBucket() {
-        RowTable all = table.get();
-        long[] counts = new long[Partitioner.BUCKETS];
-        all.forEach(row -> counts[all.bucket(row)] += all.count(row));
-        return counts;
+        return table.countsByBucket();
     }
 
     /** Adds a few of the rows that were put off. Returns false if there were none. */
@@ -167,7 +162,7 @@ final class LiveWindow {
         live.position = header.position();
         live.amendedAtS.addAll(header.amendedAtS());
         header.builds().forEach((version, ids) -> ids.forEach(id -> live.credit(version, id)));
-        live.table.add(Share.all(Bytes.of(in.getBytes().copy())));
+        live.table.add(Share.all(in.getBytes()));
         in.getList(each -> new Amendment(
                         each.getVarint(),
                         each.getString(),
