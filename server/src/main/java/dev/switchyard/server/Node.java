@@ -24,6 +24,7 @@ import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.metrics.FinalityProbe;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.partition.Partitions;
+import dev.switchyard.server.partition.WarmUp;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
@@ -99,12 +100,13 @@ public final class Node implements AutoCloseable {
         IdentityRoom memory = new IdentityRoom();
         StrainGauge gauge = new StrainGauge();
         watcher.every(1000, gauge::look);
-        Supplier<Vitals> vitals = () -> new Vitals(disk.isLow(), memory.state(), gauge.strain());
+        WarmUp warmUp = new WarmUp();
+        Supplier<Vitals> vitals = () -> new Vitals(disk.isLow(), memory.state(), gauge.strain(), warmUp.isRunning());
         ControlPlane control =
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
         CommitSender sender = keep(new CommitSender(ledger));
         Partitions partitions = keep(new Partitions(
-                config.data().resolve("identities"), config, control, wall, disk, gauge, workers, sender));
+                config.data().resolve("identities"), config, control, wall, disk, gauge, warmUp, workers, sender));
         watcher.every(200, () -> memory.look(partitions.identities(), partitions.replicas()));
         LedgerService ledgerService = new LedgerService(config.data(), config.charter(), pool, ledger, peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, pool);

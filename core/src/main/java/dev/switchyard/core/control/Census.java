@@ -88,6 +88,11 @@ public final class Census {
         return memory == Heartbeat.Memory.TIGHT || memory == Heartbeat.Memory.FULL;
     }
 
+    boolean warmingUp(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null && last.beat().warmingUp();
+    }
+
     Heartbeat.Strain strain(String node, long nowMs) {
         Heard last = up(node, nowMs);
         return Objects.requireNonNullElse(last == null ? null : last.beat().strain(), Heartbeat.Strain.NONE);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskLow whether its partitions refuse events for lack of room
  * @param memory for identities; null from a release that has no limit
  * @param strain null from a release that does not measure it
+ * @param warmingUp whether it is still compiling the code that a partition's leader runs
  */
 public record Heartbeat(
         Member member,
@@ -22,7 +23,8 @@ public record Heartbeat(
         List<WorkerReport> workers,
         boolean diskLow,
         @Nullable Memory memory,
-        @Nullable Strain strain) {
+        @Nullable Strain strain,
+        boolean warmingUp) {
     /** A move copies a whole log, so few run into a node at once. */
     public static final int MOVES_INTO_A_NODE = 2;
 
@@ -51,6 +53,6 @@ public record Heartbeat(
     /** Of a node with room. */
     public Heartbeat(
             Member member, long wallMs, long configRevision, List<ReplicaStatus> replicas, List<WorkerReport> workers) {
-        this(member, wallMs, configRevision, replicas, workers, false, Memory.SPARE, null);
+        this(member, wallMs, configRevision, replicas, workers, false, Memory.SPARE, null, false);
     }
 }

@@ -126,6 +126,7 @@ final class LeaderBalancer {
         int now = handed.getOrDefault(node, 0);
         return census.allCurrent(node, nowMs)
                 && census.workersLoaded(node, nowMs)
+                && !census.warmingUp(node, nowMs)
                 && now < Math.max(1, loadOf(node) - now);
     }
 

@@ -30,7 +30,7 @@ final class Admission {
     private final int partition;
     private final Partitioner partitioner;
     private final IdentityKey key;
-    private final IdentityStore identities;
+    private final IdentityLookup identities;
     private final BlockWriter block;
     private final Map<Long, BlockWriter> parked = new TreeMap<>();
     private int parkedBytes;
@@ -47,7 +47,7 @@ final class Admission {
     private boolean[] inTime = new boolean[256];
     private boolean[] remembered = new boolean[256];
 
-    Admission(Settings settings, int partition, IdentityKey key, IdentityStore identities) {
+    Admission(Settings settings, int partition, IdentityKey key, IdentityLookup identities) {
         this.settings = settings;
         this.partition = partition;
         this.key = key;

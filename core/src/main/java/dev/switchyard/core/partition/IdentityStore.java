@@ -5,7 +5,7 @@ package dev.switchyard.core.partition;
  * It stores only what is committed, so whatever survives a restart is right. It compares at least 96 bits before it
  * says yes. One thread uses it.
  */
-public interface IdentityStore {
+public interface IdentityStore extends IdentityLookup {
     /** Whether that entry's identities are already held or forgotten, so that a replay can skip them. */
     boolean covers(long index);
 
@@ -14,15 +14,6 @@ public interface IdentityStore {
      * and all claims are dropped. The argument may be reused afterwards.
      */
     void add(Fingerprints identities);
-
-    /**
-     * Takes the identities in order, and sets {@code found[i]} to whether each is remembered or claimed. One that is not
-     * found, and is {@code wanted}, is claimed: the leader has accepted it, and will {@link #add} it once it is applied.
-     */
-    void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found);
-
-    /** Forgets the claims that were never added. */
-    void dropClaims();
 
     /**
      * Closes the open generation, which covers the entries after the previous one's up to this index. It is called

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionState {
     private static final int MAX_CHECKPOINTS = 40;
     private static final int DENSE_CHECKPOINTS = 8;
+    private static final int LEAST_REHEARSED_BYTES = 4096;
     private static final LogReader.Listener IGNORE = new LogReader.Listener() {};
 
     private final Settings settings;
@@ -162,6 +163,16 @@ public final class PartitionState {
 
     public Routing routing() {
         return reader.routing();
+    }
+
+    /** With the events of the entry that was just applied; null if it has too few to be worth it. */
+    public @Nullable Rehearsal rehearse(int partition, Bytes applied) {
+        return lastEventsIndex == index()
+                        && PartitionEntry.decode(applied) instanceof Batch batch
+                        && batch.events().events().length() >= LEAST_REHEARSED_BYTES
+                ? new Rehearsal(
+                        settings, partition, key, identities, timeS(), new BlockReader(batch.events(), reader.names()))
+                : null;
     }
 
     /** Starts to lead. The nonce must differ from every other leader's, past and future. */

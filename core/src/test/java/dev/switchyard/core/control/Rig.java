@@ -44,6 +44,7 @@ final class Rig {
     final Set<String> lowDisks = new HashSet<>();
     final Map<String, Heartbeat.Memory> memories = new HashMap<>();
     final Map<String, Heartbeat.Strain> strains = new HashMap<>();
+    final Set<String> warmingUp = new HashSet<>();
     final Set<String> behindInLedger = new HashSet<>();
     final Set<String> down = new HashSet<>();
     final Map<String, Long> skewMs = new HashMap<>();
@@ -221,7 +222,8 @@ final class Rig {
                                 workers(name),
                                 lowDisks.contains(name),
                                 memories.getOrDefault(name, Heartbeat.Memory.SPARE),
-                                strains.get(name)),
+                                strains.get(name),
+                                warmingUp.contains(name)),
                         nowMs);
                 for (Errand errand : leader.takeErrands(name)) {
                     replicas.compute(

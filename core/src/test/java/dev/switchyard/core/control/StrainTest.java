@@ -65,6 +65,18 @@ class StrainTest {
     }
 
     @Test
+    void aNodeGetsNoLeaderWhileItWarmsUpNotEvenFromASlowOne() {
+        Rig rig = restarted(Rig.members(3, 0), BUSY);
+        rig.warmingUp.add("n0");
+        rig.strains.put("n0", IDLE);
+        rig.strains.put("n1", SLOW);
+        rig.run(60);
+        assertThat(led(rig, "n0")).isZero();
+        rig.warmingUp.clear();
+        rig.runUntil(() -> led(rig, "n0") > 0);
+    }
+
+    @Test
     void nodesOnOneMachineAreEvenedOutHoweverBusyItIs() {
         List<Member> local = IntStream.range(0, 3)
                 .mapToObj(i -> new Member("n" + i, "localhost", 7400 + 10 * i, null))

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -77,6 +78,8 @@ class AdmissionTest {
     private final Timeline timeline = Timeline.EMPTY
             .withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS)
             .withTick(NOW_S);
+
+    private Bytes lastApplied = Bytes.EMPTY;
 
     @BeforeEach
     void passTheBarrier() {
@@ -145,6 +148,31 @@ class AdmissionTest {
                 .isEqualTo(Verdict.UNKNOWN);
     }
 
+    @Test
+    void aRehearsalMeetsNewEventsAndResentOnesAndLeavesNoTrace() {
+        judge(RandomEvents.encode(events.next(2, 50, 5)));
+        assertThat(follower.rehearse(0, lastApplied)).isNull();
+        judge(RandomEvents.encode(events.next(2000, 50, 5)));
+        Set<String> before = Set.copyOf(atFollower.all);
+        Rehearsal rehearsal = Objects.requireNonNull(follower.rehearse(0, lastApplied));
+        List<Verdict> runs = new ArrayList<>();
+        for (int run = 0; run < 64; run++) {
+            byte[] codes = rehearsal.judge();
+            assertThat(codes).hasSizeGreaterThan(20).containsOnly(codes[0]);
+            assertThat(atFollower.claims).isEmpty();
+            runs.add(Verdict.of(codes[0]));
+        }
+        assertThat(runs).containsOnly(Verdict.ACCEPTED, Verdict.DUPLICATE);
+        assertThat(atFollower.all.equals(before)).isTrue();
+    }
+
+    @Test
+    void aVoidBatchIsNotRehearsed() {
+        judge(RandomEvents.encode(events.next(2000, 50, 5)));
+        follower.apply(follower.index() + 1, lastApplied);
+        assertThat(follower.rehearse(0, lastApplied)).isNull();
+    }
+
     private static Bytes at(long... timesNanos) {
         return RandomEvents.encode(Arrays.stream(timesNanos)
                 .mapToObj(time -> new Sample("t", "m", "s", "i" + time, time, null, ""))
@@ -173,6 +201,7 @@ class AdmissionTest {
     private void settle() {
         for (leader.poll(timeline, Cadence.of(0), 0); !unapplied.isEmpty(); leader.poll(timeline, Cadence.of(0), 0)) {
             Bytes entry = unapplied.remove();
+            lastApplied = entry;
             follower.apply(follower.index() + 1, entry);
             state.apply(state.index() + 1, entry);
         }

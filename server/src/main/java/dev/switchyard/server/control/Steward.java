@@ -67,7 +67,8 @@ final class Steward {
                 reports,
                 now.diskLow(),
                 now.memory(),
-                now.strain());
+                now.strain(),
+                now.warmingUp());
     }
 
     /** Creates the founding replicas that are missing, unless the cluster knows that this node has run before. */

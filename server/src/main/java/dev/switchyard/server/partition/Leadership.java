@@ -41,6 +41,7 @@ final class Leadership implements CommitSender.Subscriber {
 
     void start() {
         node.leading().incrementAndGet();
+        node.warmUp().cancel();
         node.sender().subscribe(partition, this);
         poll();
     }

@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.partition.Rehearsal;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
@@ -116,7 +117,19 @@ final class PartitionMachine implements ReplicatedMachine {
             identityBytes = current.identities.memoryBytes();
             bookmarkIfDue(current);
             trimIfDue(current);
+            warmUpIfDue(current, entry);
         });
+    }
+
+    private void warmUpIfDue(Open current, Bytes applied) {
+        if (node.warmUp().isDue()
+                && current.identities.isLoaded()
+                && replica.status().current()) {
+            Rehearsal rehearsal = current.state.rehearse(partition, applied);
+            if (rehearsal != null) {
+                node.warmUp().start(rehearsal, loop, () -> current.equals(open));
+            }
+        }
     }
 
     private void bookmarkIfDue(Open current) {

@@ -55,7 +55,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             CommitSender sender,
             Executor readers,
             Executor background,
-            AtomicInteger leading) {
+            AtomicInteger leading,
+            WarmUp warmUp) {
         Cadence cadence(int partition) {
             long lingerMs = Math.max(LEAST_LINGER_MS, Math.min(MOST_LINGER_MS, leading.get() * 1000L / ENTRIES_PER_S));
             // A request waits for its last partition, so turns pay only where syncs would otherwise queue.
@@ -84,6 +85,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             Clock wall,
             DiskSpace disk,
             StrainGauge gauge,
+            WarmUp warmUp,
             Workers workers,
             CommitSender sender) {
         this.folder = folder;
@@ -101,7 +103,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 sender,
                 readers,
                 background,
-                new AtomicInteger());
+                new AtomicInteger(),
+                warmUp);
         loops = IntStream.range(0, Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors()))
                 .mapToObj(i -> new Loop("partitions"))
                 .toList();

@@ -1,0 +1,91 @@
+package dev.switchyard.core.partition;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Settings;
+
+/**
+ * Judges a sample of a follower's log again and again, and keeps nothing. A JVM that has never judged does it ten times
+ * more slowly, and this lets it compile that code before senders wait for it.
+ */
+public final class Rehearsal {
+    /** About the size of a run from a busy client. */
+    private static final int SAMPLE_BYTES = 16 * 1024;
+
+    /** Under another key than the cluster's, every event is new. */
+    private static final IdentityKey OTHER_KEY = new IdentityKey(0, 0);
+
+    private static final int RUNS_PER_RESEND = 32;
+
+    /** Claims nothing, so a rehearsal cannot change any later verdict. */
+    private record ReadOnly(IdentityLookup store) implements IdentityLookup {
+        @Override
+        public void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {
+            store.findOrClaim(identities, new boolean[wanted.length], found);
+        }
+
+        @Override
+        public void dropClaims() {}
+    }
+
+    private final Settings settings;
+    private final int partition;
+    private final IdentityKey key;
+    private final IdentityLookup identities;
+    private final long timeS;
+    private final Encoder sample = new Encoder();
+    private Admission admission;
+    private int runs;
+
+    Rehearsal(
+            Settings settings,
+            int partition,
+            IdentityKey key,
+            IdentityLookup identities,
+            long timeS,
+            BlockReader event) {
+        this.settings = settings;
+        this.partition = partition;
+        this.key = key;
+        this.identities = new ReadOnly(identities);
+        this.timeS = timeS;
+        admission = admissionUnder(OTHER_KEY);
+        while (sample.size() < SAMPLE_BYTES && event.next()) {
+            Bytes rest = event.rest();
+            EventFormat.write(
+                    sample,
+                    event.timeNanos(),
+                    event.tenantBytes(),
+                    utf8(event.meter()),
+                    utf8(event.source()),
+                    utf8(event.id()),
+                    event.value(),
+                    rest);
+        }
+    }
+
+    /** Returns the verdicts' codes. */
+    public byte[] judge() {
+        boolean resend = ++runs % RUNS_PER_RESEND == 0;
+        Admission judging = resend ? admissionUnder(key) : admission;
+        byte[] codes = judging.judge(sample.bytes(), timeS, timeS * 1000, true, new Draft(0, new Fingerprints()))
+                .codes();
+        judging.takeBatch(0, 0, 0, null);
+
+        admission = resend ? admissionUnder(OTHER_KEY) : admission;
+        return codes;
+    }
+
+    private Admission admissionUnder(IdentityKey chosen) {
+        return new Admission(settings, partition, chosen, identities);
+    }
+
+    private static Bytes utf8(String text) {
+        return Bytes.of(text.getBytes(UTF_8));
+    }
+}
