@@ -12,6 +12,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +97,7 @@ public final class Bodies {
                 .putString(stuck.meter())
                 .putString(stuck.source())
                 .putString(stuck.id())
-                .putSigned(stuck.time().getEpochSecond())
-                .putVarint(stuck.time().getNano())
+                .putFixed(ChronoUnit.NANOS.between(Instant.EPOCH, stuck.time()))
                 .putString(stuck.error())
                 .bytes();
     }
@@ -110,7 +110,7 @@ public final class Bodies {
                 in.getString(),
                 in.getString(),
                 in.getString(),
-                Instant.ofEpochSecond(in.getSigned(), in.getVarint()),
+                Instant.EPOCH.plusNanos(in.getFixed()),
                 in.getString());
     }
 

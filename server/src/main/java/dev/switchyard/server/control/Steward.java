@@ -110,7 +110,7 @@ final class Steward {
             if (replica != null && replica.status().leading() && busy.add(errand.group())) {
                 CompletableFuture<Void> done = errand.moveTo() != null
                         ? replica.moveTo(errand.moveTo())
-                        : replica.handOver(Objects.requireNonNull(errand.handOverTo()));
+                        : handOver(replica, errand.group(), Objects.requireNonNull(errand.handOverTo()));
                 done.whenComplete((nothing, failure) -> {
                     busy.remove(errand.group());
                     if (failure != null) {
@@ -119,6 +119,12 @@ final class Steward {
                 });
             }
         }
+    }
+
+    /** The log tells such a change of leader from an election. */
+    private static CompletableFuture<Void> handOver(Replica replica, GroupId group, String heir) {
+        LOG.info("Handing {} over to {}", group, heir);
+        return replica.handOver(heir);
     }
 
     Outcome declareCurrent(Command.DeclareCurrent command) {
