@@ -88,6 +88,11 @@ public final class Census {
         return memory == Heartbeat.Memory.TIGHT || memory == Heartbeat.Memory.FULL;
     }
 
+    long upForMs(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last == null ? 0 : nowMs - last.upSinceMs();
+    }
+
     boolean warmingUp(String node, long nowMs) {
         Heard last = up(node, nowMs);
         return last != null && last.beat().warmingUp();
@@ -95,7 +100,7 @@ public final class Census {
 
     Heartbeat.Strain strain(String node, long nowMs) {
         Heard last = up(node, nowMs);
-        return Objects.requireNonNullElse(last == null ? null : last.beat().strain(), Heartbeat.Strain.NONE);
+        return Objects.requireNonNullElse(last == null ? null : last.beat().strain(), Heartbeat.Strain.UNKNOWN);
     }
 
     long silentMs(String node, long nowMs) {

@@ -38,10 +38,11 @@ public record Heartbeat(
     /**
      * @param cpu the busy share of its machine's cores in the last few seconds
      * @param slow whether its leaders have kept most senders waiting for those seconds
-     * @param slowOfLate whether they have within the last minute
+     * @param slowOfLate whether they have within the last minute, or longer ago if it keeps happening
      */
     public record Strain(double cpu, boolean slow, boolean slowOfLate) {
-        static final Strain NONE = new Strain(0, false, false);
+        /** Stands for a node that does not say. */
+        static final Strain UNKNOWN = new Strain(-1, false, false);
     }
 
     /** Whether a node with these replicas has no use for workers yet: it leads nothing, and is given nothing to lead. */

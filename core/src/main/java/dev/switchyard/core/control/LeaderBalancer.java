@@ -27,8 +27,10 @@ final class LeaderBalancer {
     /** A machine that is less busy than this has room for a leader. */
     private static final double SPARE_CPU = 0.65;
 
-    /** One that is busier takes leaders only from a machine that is busier still, by this much. */
+    /** One that is busier takes leaders only from a machine that is busier still: by this much, while its JVM is young. */
     private static final double CPU_MARGIN = 0.2;
+
+    private static final long YOUNG_MS = 120_000;
 
     private final Roster roster;
     private final Census census;
@@ -98,6 +100,7 @@ final class LeaderBalancer {
         Heartbeat.Strain heir = census.strain(node, nowMs);
         return census.strain(from, nowMs).slow()
                 && given < Math.max(1, (loadOf(from) + given) / 4)
+                && !heir.equals(Heartbeat.Strain.UNKNOWN)
                 && !heir.slowOfLate()
                 && heir.cpu() < SPARE_CPU;
     }
@@ -106,7 +109,8 @@ final class LeaderBalancer {
     private boolean evensOut(String node, String from) {
         Heartbeat.Strain heir = census.strain(node, nowMs);
         Heartbeat.Strain giver = census.strain(from, nowMs);
-        boolean room = heir.cpu() < Math.max(SPARE_CPU, giver.cpu() - CPU_MARGIN) || shareAMachine(node, from);
+        double margin = census.upForMs(node, nowMs) < YOUNG_MS ? CPU_MARGIN : 0;
+        boolean room = heir.cpu() <= Math.max(SPARE_CPU, giver.cpu() - margin) || shareAMachine(node, from);
         return !failingOver && loadOf(from) > loadOf(node) + 1 && room && (!heir.slowOfLate() || giver.slow());
     }
 

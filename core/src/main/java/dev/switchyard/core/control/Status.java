@@ -109,7 +109,7 @@ public record Status(
      * @param clockOffsetMs from the cluster's clock; null while the node is down
      * @param diskLow whether it is so short of disk that it is given no replicas or leaders
      * @param memoryLow whether it is so short of memory for identities that it is given no partitions
-     * @param slow whether its leaders have kept senders waiting within the last minute, so that it leads less than its share
+     * @param slow whether its leaders have kept senders waiting of late, so that it leads less than its share
      */
     public record Node(
             String name,

@@ -75,6 +75,10 @@ final class LazyTable {
         return table;
     }
 
+    long backlogBytes() {
+        return backlogBytes;
+    }
+
     long memoryBytes() {
         return table.memoryBytes() + backlogBytes;
     }

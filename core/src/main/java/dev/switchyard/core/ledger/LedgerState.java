@@ -79,6 +79,7 @@ public final class LedgerState {
         entry.commits().forEach(this::take);
         entry.reports().forEach(rootDesk::take);
         entry.root().forEach(everywhere -> shardDesk().followRoot(everywhere));
+        book.limitBacklog(memoryLimitBytes / 4);
         if (entry.movesCursors()) {
             book.settle();
             shadows.settle(timeS(), progress.routing(), progress::isFinal, progress::lowestS);

@@ -133,6 +133,10 @@ final class LiveWindow {
         return table.step();
     }
 
+    long backlogBytes() {
+        return table.backlogBytes();
+    }
+
     long memoryBytes() {
         return table.memoryBytes() + waitingBytes;
     }

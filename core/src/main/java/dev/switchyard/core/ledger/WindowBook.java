@@ -110,6 +110,13 @@ final class WindowBook {
         return live.values().stream().anyMatch(LiveWindow::tidy);
     }
 
+    /** Rows that wait take many times the room of their sums. */
+    void limitBacklog(long mostBytes) {
+        while (live.values().stream().mapToLong(LiveWindow::backlogBytes).sum() > mostBytes) {
+            tidy();
+        }
+    }
+
     /** What the live windows took after the last commit. */
     long memoryBytes() {
         return memoryBytes;

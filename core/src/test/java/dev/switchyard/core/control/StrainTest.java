@@ -60,8 +60,24 @@ class StrainTest {
         Rig rig = restarted(Rig.members(3, 0), BUSY);
         assertThat(led(rig, "n0")).isZero();
         rig.strains.put("n0", new Strain(0.68, false, false));
-        rig.run(60);
+        rig.run(50);
         assertThat(led(rig, "n0")).isGreaterThan(12);
+    }
+
+    @Test
+    void aClusterThatStaysBusyIsEvenedOutInTheEnd() {
+        Rig rig = restarted(Rig.members(3, 0), BUSY);
+        rig.run(120);
+        assertThat(led(rig, "n0")).isGreaterThan(12);
+    }
+
+    @Test
+    void aNodeOfAnEarlierReleaseDoesNotPassForIdle() {
+        Rig rig = settled(Rig.members(3, 0), SLOW);
+        int share = led(rig, "n0");
+        rig.strains.remove("n0");
+        rig.run(60);
+        assertThat(led(rig, "n0")).isEqualTo(share);
     }
 
     @Test
@@ -111,7 +127,7 @@ class StrainTest {
         rig.down.add("n0");
         rig.run(5);
         rig.down.clear();
-        rig.run(120);
+        rig.run(60);
         return rig;
     }
 

@@ -14,7 +14,11 @@ public final class StrainGauge {
     /** Longer than a failover's backlog lasts on a node that can carry it. */
     private static final int SLOW_AFTER_LOOKS = 3;
 
-    private static final int REST_LOOKS = 60;
+    /** Senders pay for each try at a node that is still slow, so its rest doubles, until it has been well for a while. */
+    private static final int FIRST_REST_LOOKS = 60;
+
+    private static final int MOST_REST_LOOKS = 32 * FIRST_REST_LOOKS;
+    private static final int WELL_LOOKS = 300;
 
     private final DoubleSupplier cpuLoad;
     private final double[] recentCpu = {1, 1, 1, 1, 1};
@@ -22,7 +26,8 @@ public final class StrainGauge {
     private final AtomicInteger prompt = new AtomicInteger();
     private int looks;
     private int slowLooks;
-    private int restLooks;
+    private int restLooks = FIRST_REST_LOOKS;
+    private long looksSinceSlow = Integer.MAX_VALUE;
     private volatile Strain strain = new Strain(1, false, false);
 
     public StrainGauge() {
@@ -46,11 +51,17 @@ public final class StrainGauge {
     }
 
     public void look() {
-        recentCpu[looks++ % recentCpu.length] = cpuLoad.getAsDouble();
+        double load = cpuLoad.getAsDouble();
+        recentCpu[looks++ % recentCpu.length] = load >= 0 ? load : 1; // Negative or NaN if there is no reading.
         slowLooks = 2 * prompt.getAndSet(0) < asked.getAndSet(0) ? slowLooks + 1 : 0;
         boolean slow = slowLooks >= SLOW_AFTER_LOOKS;
-        restLooks = slow ? REST_LOOKS : Math.max(0, restLooks - 1);
-        strain = new Strain(Arrays.stream(recentCpu).average().orElseThrow(), slow, restLooks > 0);
+        if (slow && looksSinceSlow >= restLooks) {
+            restLooks = looksSinceSlow > restLooks + WELL_LOOKS
+                    ? FIRST_REST_LOOKS
+                    : Math.min(MOST_REST_LOOKS, 2 * restLooks);
+        }
+        looksSinceSlow = slow ? 0 : looksSinceSlow + 1;
+        strain = new Strain(Arrays.stream(recentCpu).average().orElseThrow(), slow, looksSinceSlow < restLooks);
     }
 
     public Strain strain() {

@@ -28,6 +28,21 @@ class StrainGaugeTest {
     }
 
     @Test
+    void eachRelapseDoublesItsRestUntilItHasBeenWellForFiveMinutes() {
+        for (int restS : new int[] {60, 120, 240, 480, 960, 1920, 1920}) {
+            assertRestsAfterBeingSlow(restS);
+        }
+        seconds(300, 10, 0, 0);
+        assertRestsAfterBeingSlow(60);
+    }
+
+    private void assertRestsAfterBeingSlow(int restS) {
+        seconds(10, 0, 10, 0);
+        assertThat(seconds(restS - 1, 0, 0, 0).slowOfLate()).isTrue();
+        assertThat(seconds(1, 0, 0, 0).slowOfLate()).isFalse();
+    }
+
+    @Test
     void aLeaderThatGivesNoVerdictsIsSlow() {
         assertThat(seconds(3, 0, 0, 10).slow()).isTrue();
     }
