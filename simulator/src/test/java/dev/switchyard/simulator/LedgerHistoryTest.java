@@ -53,6 +53,27 @@ class LedgerHistoryTest {
                 .isEqualTo(Json.encode(ledger.reads().summary()).copy());
     }
 
+    @Test
+    void aLedgerThatIsNeverTidiedKeepsItsBacklogWithinItsMemory() {
+        List<Bytes> log = logOf(1);
+        LedgerState tight = LedgerReplica.emptyState(settings, GroupId.LEDGER, new MemorySealedStore());
+        tight.limitMemory(0);
+        for (Bytes entry : log.subList(0, log.size() / 2)) {
+            ledger.apply(entry);
+            tight.apply(entry);
+        }
+        assertThat(stepsToTidy(tight)).isLessThan(stepsToTidy(ledger) / 2);
+        assertThat(everyWindow(tight.reads())).isNotEmpty().isEqualTo(everyWindow(ledger.reads()));
+    }
+
+    private static int stepsToTidy(LedgerState state) {
+        int steps = 0;
+        while (state.tidy()) {
+            steps++;
+        }
+        return steps;
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {7, 8, 9, 10, 11, 12})
     void aSlowReaderOfTheFeedEndsWithEveryWindowAsSealed(long seed) {
