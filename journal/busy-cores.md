@@ -7,7 +7,7 @@ Nobody had a profile of that moment. So I sampled every thread's run time and wa
 
 The ack path is one thread, `partitions`. The kernel shares a core equally between runnable threads, and at a handover there were ten: two compilers of the node,
 a worker's job thread and its two compilers, the ledger, and the sockets and logs. So that thread got a tenth of the core. It needed all of that, because
-a JVM that has never led judges an event in about 3.5 µs, against 0.37 µs once warm. It therefore only kept pace, and the second of backlog from the handover grew.
+a JVM that has never led judges an event in about 3 µs, against 0.37 µs once warm. It therefore only kept pace, and the second of backlog from the handover grew.
 
 The same sampling showed three more things.
 
@@ -27,7 +27,7 @@ or ran side by side, unless it says otherwise.
 | Option | Result |
 | --- | --- |
 | A follower rehearses judging | **Kept.** Twelve handovers to the slowest restarted nodes held acks for at most 2.2 s. Twelve just before, on the same nodes, had 3.8, 3.8, 3.5, 2.8 and 2.6 s. |
-| Move leaders by what nodes measure | **Kept.** The cluster with the slow machine went from a mean ack p99 of 5 to 16 s in three runs to 1.1 and 1.2 s. Those runs did not take turns, and it does nothing once every machine is saturated. |
+| Move leaders by what nodes measure | **Kept.** The cluster with the slow machine went from a mean ack p99 of 5 to 16 s in three runs to 1.1 and 1.2 s. Those runs did not take turns, and had the next two changes in an early form. It does nothing once every machine is saturated. |
 | Optimize only hot code | **Kept, on one or two cores.** Restarts by turns on three slow nodes: 21 to 33 s, median 25, against 33 to 39 s. Sockets cost a fifth more for good, and the log a tenth. |
 | [Leave out only the cold packages](busy-cores/deny-list.options), on every machine | Hot roots inline the cold code anyway, so the compiler still took 10 s of the first 40. Side by side on 16 cores, it cost 2 to 5% more flat out, and 10% with 200 partitions. |
 | No mapper in workers | **Kept.** 0.21 s against 0.57. |
@@ -44,7 +44,7 @@ is a duplicate, so both paths are compiled. My first version claimed identities 
 sees the store through a view that claims nothing, so it cannot change a verdict.
 
 **A node says how busy it is, and whether its verdicts are late.** Only lateness makes it give leaders away, so a healthy cluster never moves one. CPU only decides who may take them.
-Lateness also catches a lossy link: with 15% loss and 200 to 300 ms of delay, the node's three partitions left after 6, 9 and 28 s, and acks were then back under 0.7 s while the link stayed bad.
+Lateness also catches a lossy link: with 15% loss and 200 to 300 ms of delay, the node's three partitions left after 6, 9 and 28 s. Acks waited up to 5.1 s until then, and afterwards were under 0.7 s while the link stayed bad.
 
 ## What a review found
 
@@ -59,5 +59,5 @@ An independent review found no way to a wrong total, and reproduced four faults.
 
 - That a handover was slow from loading classes. That was under 0.1 s of it.
 - That clients' resends fed the backlog. Duplicates stayed at the load's own 1%.
-- That `java.util.zip` is cold code. The log's CRC32C uses the processor's instruction only when optimized, and five of my runs had it on the list.
+- That `java.util.zip` is cold code. The log's CRC32C uses the processor's instruction only when optimized, and my first runs had it on the list.
 - That waiting for spare CPU would be enough. A node that was half idle still held acks for 3.5 s, until it had rehearsed.
