@@ -222,12 +222,26 @@ some of the change may be theirs.
 | Latest window then | 1.7 s | 5.2 s | 4.4 s |
 | All nine lose power, with shards: gap in acks | 29 s | 32 s | 44 s |
 
-## Misses that are not explained
+## A handover cost more than a crash
 
-- **A handover to a node that has just restarted holds acks for 3.3 to 4.5 s at worst,** longer than losing the node did. It was seen five times in the last two checks,
-  on one-core machines, and at least twice it came 31 to 38 s after the start. My guess is that its JVM judges its first events in the interpreter, while its
-  worker replays and both compilers run. No profile of that moment exists. Letting the follower judge some of the events that it applies, and
-  throw the result away, would warm the right branches.
-- **3.1 s without acks after a power loss,** 59 s after that cluster was founded and given its load. The new leaders may have been cold in the same way.
-- **44 s without acks after all nine lost power, with shards.** It is one sample. A partition cannot lead until it is loaded, and loads wait for catching up
-  unless their replica has been elected, so the order may cost time here.
+Handing a leader back to a restarted one-core node held acks for 3.3 to 4.5 s, five times in two checks. Its JVM had never judged an event, and had a tenth of the core to do it
+with. See [busy cores](busy-cores.md). The next check of the same plans, at c38d2d7, had no such gap over 2 s at 400,000 events/s. Power loss on all nine with shards took 28 s, so the 44 s did not recur.
+
+## Misses that are not fixed
+
+That check was worse in another way. Both of its gaps that were far over 3 s look alike.
+
+| | Control's leader frozen | The leader of two shards loses power |
+| --- | --- | --- |
+| Gap in acks | 4.6 s | 4.9 s, where the check before had 3.1 |
+| New leaders | Both partitions went to one node | Two partitions and a shard went to one node |
+| That node | had given a partition away 90 s before, and now fell behind as a follower | was already behind in its shard 5 s before the fault |
+| The job | was broken, and workers were dying every few seconds | the same |
+| Relief | a partition left after 9 s | after 15 and 18 s |
+
+In both, a first batch was acknowledged after 2.7 s, so the elections were over by then, and the rest was their winner. A lot decides between two followers, unless one is loading. The next thing to try is to let a node that is saturated, or was
+slow of late, stand last too. Both rivals must see the same answer, or they lose a second by yielding to each other, so it needs a steady flag and not a CPU reading.
+
+I cannot rule out that my changes made these two worse. A worker that starts in a third of the time can also crash and replay more often, and a warm one-core node now
+spends about a tenth more CPU. Nor can I rule it out for the cluster at 1M events/s, which ran behind for 15 minutes where the last check's had cleared its backlog in 70 s. An hour earlier,
+the old build had fallen 60 s behind at that rate on other machines, while the new one fell 12 and 33 s behind beside it.
