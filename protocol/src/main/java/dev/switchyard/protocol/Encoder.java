@@ -1,7 +1,5 @@
 package dev.switchyard.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -84,7 +82,7 @@ public final class Encoder {
     }
 
     public Encoder putString(String text) {
-        return putBytes(Bytes.of(text.getBytes(UTF_8)));
+        return putBytes(Bytes.utf8(text));
     }
 
     public <T> Encoder putList(Collection<T> items, Consumer<T> writer) {

@@ -187,7 +187,10 @@ final class Engine implements AutoCloseable {
     }
 
     List<ReplicaId> members() {
-        RaftConfiguration configuration = division.getRaftConf();
+        return membersOf(division.getRaftConf());
+    }
+
+    private List<ReplicaId> membersOf(RaftConfiguration configuration) {
         Members known = members;
         if (known == null || !known.of.equals(configuration)) {
             known = new Members(configuration, ReplicaId.membersOf(configuration));
@@ -217,7 +220,7 @@ final class Engine implements AutoCloseable {
                 replica.id(),
                 Math.max(last.term(), division.getInfo().getCurrentTerm()),
                 last,
-                ReplicaId.membersOf(configuration),
+                membersOf(configuration),
                 settled ? configuration.getLogEntryIndex() : RaftLog.INVALID_LOG_INDEX,
                 division.getInfo().getLastAppliedIndex(),
                 !loading.isPrepared(),

@@ -1,7 +1,5 @@
 package dev.switchyard.core.partition;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.protocol.Bytes;
@@ -56,16 +54,16 @@ public final class Rehearsal {
         this.timeS = timeS;
         admission = admissionUnder(OTHER_KEY);
         while (sample.size() < SAMPLE_BYTES && event.next()) {
-            Bytes rest = event.rest();
+
             EventFormat.write(
                     sample,
                     event.timeNanos(),
                     event.tenantBytes(),
-                    utf8(event.meter()),
-                    utf8(event.source()),
-                    utf8(event.id()),
+                    Bytes.utf8(event.meter()),
+                    Bytes.utf8(event.source()),
+                    Bytes.utf8(event.id()),
                     event.value(),
-                    rest);
+                    event.rest());
         }
     }
 
@@ -83,9 +81,5 @@ public final class Rehearsal {
 
     private Admission admissionUnder(IdentityKey chosen) {
         return new Admission(settings, partition, chosen, identities);
-    }
-
-    private static Bytes utf8(String text) {
-        return Bytes.of(text.getBytes(UTF_8));
     }
 }

@@ -1,7 +1,5 @@
 package dev.switchyard.simulator.check;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -27,10 +25,10 @@ public record Usage(
             EventFormat.write(
                     out,
                     event.timeNanos,
-                    utf8(name.tenant),
-                    utf8(name.meter),
-                    utf8(name.source),
-                    utf8(name.id),
+                    Bytes.utf8(name.tenant),
+                    Bytes.utf8(name.meter),
+                    Bytes.utf8(name.source),
+                    Bytes.utf8(name.id),
                     amount,
                     Bytes.EMPTY);
         }
@@ -44,9 +42,5 @@ public record Usage(
 
     BigDecimal valueOrZero() {
         return value == null ? BigDecimal.ZERO : value;
-    }
-
-    private static Bytes utf8(String text) {
-        return Bytes.of(text.getBytes(UTF_8));
     }
 }
