@@ -59,6 +59,12 @@ final class Intake {
         return chunk;
     }
 
+    /** Takes the oldest chunk, if it has gathered for this long or takes no more. */
+    @Nullable
+    Chunk takeGathered(long gatherMs, long nowMs) {
+        return take(chunks.size() > 1 ? nowMs : nowMs - Math.min(gatherMs, MAX_OPEN_MS));
+    }
+
     /** Takes the oldest chunk, if it was opened no later than this. */
     @Nullable
     Chunk take(long createdByMs) {

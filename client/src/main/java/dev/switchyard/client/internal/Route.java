@@ -25,6 +25,9 @@ final class Route {
     private static final long FIRST_PAUSE_MS = 10;
     private static final long MAX_LEADERLESS_PAUSE_MS = 80;
     private static final long MAX_PAUSE_MS = 1_000;
+    /** Past this wait for a verdict, new events gather for a quarter of the excess before they leave. */
+    private static final long PROMPT_MS = 200;
+
     /** An event that is early by log time is unknown until a later tick. */
     private static final long UNJUDGED_PAUSE_MS = 250;
     /** A node that has just started may not know a good token yet. */
@@ -49,8 +52,10 @@ final class Route {
         final Route route;
         final Chunk chunk;
         final String address;
+        final long sentMs;
 
-        Flight(Route route, Chunk chunk, String address) {
+        Flight(Route route, Chunk chunk, String address, long sentMs) {
+            this.sentMs = sentMs;
             this.route = route;
             this.chunk = chunk;
             this.address = address;
@@ -81,7 +86,7 @@ final class Route {
         recall(flight -> flight.chunk.createdMs <= overdueMs || (graceOver && !flight.address.equals(leader)));
         giveUpOnWaiting(overdueMs, newestLeader == null ? Setback.NO_LEADER : lastSetback);
         if (newestLeader != null && nowMs >= pausedUntilMs) {
-            depart(newestLeader, departures);
+            depart(newestLeader, nowMs, departures);
         }
         if (flyingBytes >= policy.maxFlyingBytes()) {
             giveUpOnWaiting(nowMs - policy.maxQueuedMs(), Setback.OVERLOADED);
@@ -126,14 +131,17 @@ final class Route {
         giveUpOnWaiting(Long.MAX_VALUE, Setback.CLOSED);
     }
 
-    private void depart(String address, Consumer<Flight> departures) {
+    private void depart(String address, long nowMs, Consumer<Flight> departures) {
+        // A request costs as much as hundreds of events, so a leader that is behind gets fewer and larger ones.
+        long waitedMs = flights.isEmpty() ? 0 : nowMs - flights.iterator().next().sentMs;
+        long gatherMs = Math.max(0, waitedMs - PROMPT_MS) / 4;
         // After a setback, one chunk at a time finds out whether the leader is back.
         while (pauseMs == 0 ? flyingBytes < policy.maxFlyingBytes() : flights.isEmpty()) {
-            Chunk chunk = again.isEmpty() ? intake.take(Long.MAX_VALUE) : again.remove();
+            Chunk chunk = again.isEmpty() ? intake.takeGathered(gatherMs, nowMs) : again.remove();
             if (chunk == null) {
                 return;
             }
-            Flight flight = new Flight(this, chunk, address);
+            Flight flight = new Flight(this, chunk, address, nowMs);
             flights.add(flight);
             flyingBytes += chunk.size();
             departures.accept(flight);

@@ -15,6 +15,7 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +137,45 @@ class RouterTest {
         assertThat(deliveries.get(0).done).isNotDone();
         assertThat(deliveries.get(1).done)
                 .isCompletedWithValueMatching(shed -> shed.overloaded() && !shed.wasInDoubt(0));
+    }
+
+    @Test
+    void aLeaderThatIsBehindGetsFewerAndLargerChunksUntilItAnswers() {
+        Route route = new Route(0, RoutingPolicy.forClient(Duration.ofHours(1)), new AtomicLong());
+        List<Route.Flight> flights = new ArrayList<>();
+        for (long nowMs = 0; nowMs < 3_000; nowMs += 10) {
+            offer(route, EVENT, 1, nowMs, flights);
+        }
+        assertThat(flights.stream().filter(flight -> flight.sentMs < 200)).hasSize(20);
+        assertThat(flights.stream().filter(flight -> flight.sentMs >= 2_000))
+                .hasSizeBetween(4, 5)
+                .allMatch(flight -> flight.sentMs - flight.chunk.createdMs <= 200);
+
+        for (Route.Flight flight : flights) {
+            byte[] codes = new byte[flight.chunk.count()];
+            Arrays.fill(codes, Verdict.ACCEPTED.code());
+            route.answered(flight, new Verdicts(Verdicts.Outcome.JUDGED, 1, codes), 3_000);
+        }
+        offer(route, EVENT, 1, 3_000, flights);
+        assertThat(flights.stream().mapToInt(flight -> flight.chunk.count()).sum())
+                .isEqualTo(301);
+    }
+
+    @Test
+    void aFullChunkDoesNotWaitForALeaderThatIsBehind() {
+        Route route = new Route(0, RoutingPolicy.forClient(Duration.ofHours(1)), new AtomicLong());
+        List<Route.Flight> flights = new ArrayList<>();
+        offer(route, EVENT, 1, 0, flights);
+        int fit = Chunk.MAX_BYTES / EVENT.length();
+        Encoder run = new Encoder();
+        Stream.generate(() -> EVENT).limit(fit + 1).forEach(run::putRaw);
+        offer(route, run.bytes(), fit + 1, 2_000, flights);
+        assertThat(flights.stream().map(flight -> flight.chunk.count())).containsExactly(1, fit);
+    }
+
+    private static void offer(Route route, Bytes run, int count, long nowMs, List<Route.Flight> flights) {
+        route.intake.add(new Split(run, new Delivery(count, Map.of()), new Partitioner(1, 1), 1), 0, nowMs);
+        route.advance("a:1", nowMs, flights::add);
     }
 
     private static Bytes event() {

@@ -23,6 +23,9 @@ final class Submissions {
     /** How long finished runs wait for the others of their request. */
     private static final long HOLD_MS = 200;
 
+    /** How much longer a request waits if none has finished. Asking again would cost most where a node is slowest. */
+    private static final long EMPTY_HOLD_MS = 4_000;
+
     private static final long TICKET_LIFE_MS = 15_000;
 
     private final int partitions;
@@ -58,8 +61,11 @@ final class Submissions {
     }
 
     private CompletableFuture<Bytes> answer(List<CompletableFuture<Verdicts>> runs) {
-        return CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new))
+        CompletableFuture<?>[] each = runs.toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(each)
                 .completeOnTimeout(null, HOLD_MS, TimeUnit.MILLISECONDS)
+                .thenCompose(held ->
+                        CompletableFuture.anyOf(each).completeOnTimeout(null, EMPTY_HOLD_MS, TimeUnit.MILLISECONDS))
                 .thenApply(unused -> whatIsReady(runs).encode());
     }
 

@@ -1,0 +1,59 @@
+package dev.switchyard.server.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.client.internal.Answers;
+import dev.switchyard.client.internal.IngestProtocol;
+import dev.switchyard.client.internal.Loops;
+import dev.switchyard.client.internal.Run;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Verdicts;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SubmissionsTest {
+    private static final Verdicts VERDICTS = Verdicts.of(Verdicts.Outcome.IN_DOUBT);
+
+    private final ScheduledExecutorService loop = Loops.start("tickets");
+    private final Submissions submissions = new Submissions(2, loop);
+    private final List<CompletableFuture<Verdicts>> runs =
+            List.of(new CompletableFuture<>(), new CompletableFuture<>());
+
+    @AfterEach
+    void close() {
+        loop.shutdownNow();
+    }
+
+    @Test
+    void aSenderIsNotMadeToAskAgainUntilThereIsSomethingToTell() throws InterruptedException {
+        CompletableFuture<Bytes> reply = submit();
+        Thread.sleep(400);
+        runs.get(1).complete(VERDICTS);
+        Answers first = Answers.decode(reply.join());
+        assertThat(first.verdicts()).map(Optional::isPresent).containsExactly(false, true);
+
+        reply = submissions.collect(
+                IngestProtocol.start().putFixed(first.ticket()).bytes());
+        Thread.sleep(400);
+        runs.get(0).complete(VERDICTS);
+        Answers rest = Answers.decode(reply.join());
+        assertThat(rest.verdicts()).map(Optional::isPresent).containsExactly(true);
+        assertThat(rest.ticket()).isZero();
+    }
+
+    @Test
+    void aRequestWithNothingToTellStillGetsATicket() {
+        Answers answers = Answers.decode(submit().join());
+        assertThat(answers.verdicts()).containsExactly(Optional.empty(), Optional.empty());
+        assertThat(answers.ticket()).isNotZero();
+    }
+
+    private CompletableFuture<Bytes> submit() {
+        Bytes request = Run.encode(List.of(new Run(0, Bytes.EMPTY), new Run(1, Bytes.EMPTY)))[0];
+        return submissions.submit((partition, events) -> runs.get(partition), request);
+    }
+}
