@@ -35,9 +35,10 @@ import java.util.stream.IntStream;
 
 /** The partition replicas on one node, and the threads that they share. */
 public final class Partitions implements PartitionIngress, AutoCloseable {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int MAX_LOOPS = 16;
     /** An entry costs as much as a few thousand events, so a node's leaders share a budget of entries a second. */
-    private static final long ENTRIES_PER_S = Long.getLong("switchyard.entriesPerSecond", 200);
+    private static final long ENTRIES_PER_S = Long.getLong("switchyard.entriesPerSecond", Math.min(200, 20L * CORES));
 
     private static final long LEAST_LINGER_MS = Long.getLong("switchyard.leastLingerMs", 50);
     private static final long MOST_LINGER_MS = Long.getLong("switchyard.mostLingerMs", 125);
@@ -105,7 +106,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 background,
                 new AtomicInteger(),
                 warmUp);
-        loops = IntStream.range(0, Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors()))
+        loops = IntStream.range(0, Math.min(MAX_LOOPS, CORES))
                 .mapToObj(i -> new Loop("partitions"))
                 .toList();
     }
