@@ -23,6 +23,7 @@ final class Supervised {
     private static final int SILENT_LOOKS = 15 * Workers.LOOKS_PER_SECOND;
     private static final int LOADING_LOOKS = 60 * Workers.LOOKS_PER_SECOND;
     private static final long MAX_PAUSE_MS = 10_000;
+    private static final long STUCK_PAUSE_MS = 5_000;
 
     final Build build;
 
@@ -124,10 +125,18 @@ final class Supervised {
         jar = null;
     }
 
-    /** No pause after a long life, and a growing one in a crash loop. */
     private void pause(long nowMs) {
-        pauseMs = nowMs - startedMs > 3 * MAX_PAUSE_MS ? 0 : Math.min(MAX_PAUSE_MS, 2 * pauseMs + 250);
+        pauseMs = nextPauseMs(pauseMs, nowMs - startedMs, !stuck.isEmpty());
         startAtMs = nowMs + pauseMs;
+    }
+
+    /**
+     * No pause after a long life, and a growing one in a crash loop. An event that has killed a young process will most
+     * likely kill the next, whose start and replay would only take CPU from acks.
+     */
+    static long nextPauseMs(long lastPauseMs, long livedMs, boolean stuck) {
+        long grownMs = Math.max(2 * lastPauseMs + 250, stuck ? STUCK_PAUSE_MS : 0);
+        return livedMs > 3 * MAX_PAUSE_MS ? 0 : Math.min(MAX_PAUSE_MS, grownMs);
     }
 
     @Nullable

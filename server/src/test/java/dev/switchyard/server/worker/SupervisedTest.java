@@ -41,6 +41,14 @@ class SupervisedTest {
         }
     }
 
+    @Test
+    void onlyAWorkerThatDiesYoungWaitsAndLongestIfAnEventWasToBlame() {
+        assertThat(Supervised.nextPauseMs(10_000, 60_000, true)).isZero();
+        assertThat(Supervised.nextPauseMs(0, 1_000, false)).isEqualTo(250);
+        assertThat(Supervised.nextPauseMs(0, 1_000, true)).isEqualTo(5_000);
+        assertThat(Supervised.nextPauseMs(5_000, 1_000, true)).isEqualTo(10_000);
+    }
+
     private Supervised stock(String build) {
         ClusterLink unused = (ClusterLink) Proxy.newProxyInstance(
                 ClusterLink.class.getClassLoader(), new Class<?>[] {ClusterLink.class}, (proxy, method, arguments) -> {
