@@ -28,6 +28,7 @@ import dev.switchyard.server.partition.WarmUp;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
+import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.transport.Network;
@@ -35,7 +36,6 @@ import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
 import dev.switchyard.transport.RpcServer;
 import dev.switchyard.transport.Tls;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -48,7 +48,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -84,8 +83,7 @@ public final class Node implements AutoCloseable {
         // Apart, so that a flood of clients cannot delay heartbeats.
         Network peerNetwork = keep(new Network(Math.min(4, CORES)));
         Network clientNetwork = keep(new Network(Math.min(8, CORES)));
-        ExecutorService pool =
-                Executors.newFixedThreadPool(Math.min(4, CORES + 1), new DefaultThreadFactory("reads", true));
+        ExecutorService pool = Pools.startForReads("reads", Math.min(4, CORES + 1));
         parts.push(pool::shutdownNow);
 
         String secret = config.charter().peerSecret();
@@ -116,7 +114,10 @@ public final class Node implements AutoCloseable {
 
         RatisHost host = keep(new RatisHost(
                 new RatisHost.Config(
-                        config.self().name(), config.data().resolve("logs"), expectedReplicas(config.charter())),
+                        config.self().name(),
+                        config.data().resolve("logs"),
+                        expectedReplicas(config.charter()),
+                        () -> gauge.strain().slowOfLate()),
                 rpc,
                 peerPort,
                 new PeerAddresses(control),

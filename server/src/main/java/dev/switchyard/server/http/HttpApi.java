@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApi implements AutoCloseable {
     // Two pools, so that reads go on while ingest is overloaded. A connection queues at most one task.
     private final ExecutorService decoders = Pools.start("http-decode");
-    private final ExecutorService renderers = Pools.start("http-render");
+    private final ExecutorService renderers = Pools.startForReads("http-render");
     private final List<Route> routes = new ArrayList<>();
     private final HttpPort port;
 

@@ -54,6 +54,11 @@ public final class WorkerProcess implements AutoCloseable {
                         "-XX:+UseSerialGC",
                         "-XX:+UseTransparentHugePages",
                         "-XX:-UsePerfData",
+                        // As in a node, compiling gives way to acks. See node-jvm.options.
+                        "-XX:ThreadPriorityPolicy=1",
+                        "-XX:CompilerThreadPriority=8",
+                        "-XX:JavaPriority9_To_OSPriority=0",
+                        "-XX:-PrintWarnings",
                         // The JVM's own messages would land in the pipe.
                         "-XX:+DisplayVMOutputToStderr",
                         "-Xlog:disable",
