@@ -3,6 +3,8 @@ package dev.switchyard.core.ledger;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import java.util.ArrayDeque;
 import java.util.function.IntFunction;
@@ -73,6 +75,16 @@ final class LazyTable {
     private synchronized RowTable indexed() {
         get().index();
         return table;
+    }
+
+    void write(Encoder out) {
+        out.putBytes(get().encode());
+    }
+
+    /** Takes what {@link #write} wrote, and adds it only later, so that a restarted ledger catches up first. */
+    LazyTable read(Decoder in) {
+        add(Share.all(in.getBytes()));
+        return this;
     }
 
     long backlogBytes() {

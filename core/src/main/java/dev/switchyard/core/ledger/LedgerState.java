@@ -79,7 +79,10 @@ public final class LedgerState {
         entry.commits().forEach(this::take);
         entry.reports().forEach(rootDesk::take);
         entry.root().forEach(everywhere -> shardDesk().followRoot(everywhere));
-        book.limitBacklog(memoryLimitBytes / 4);
+        // Rows that wait take many times the room of their sums.
+        while (book.backlogBytes() + shadows.backlogBytes() > memoryLimitBytes / 4) {
+            tidy();
+        }
         if (entry.movesCursors()) {
             book.settle();
             shadows.settle(timeS(), progress.routing(), progress::isFinal, progress::lowestS);

@@ -151,7 +151,7 @@ final class LiveWindow {
     }
 
     void write(Encoder out) {
-        header(false, 0, 0).write(out).putBytes(table.get().encode());
+        table.write(header(false, 0, 0).write(out));
         out.putList(
                 amendments(waiting).toList(),
                 each -> out.putVarint(each.tickS)
@@ -166,7 +166,7 @@ final class LiveWindow {
         live.position = header.position();
         live.amendedAtS.addAll(header.amendedAtS());
         header.builds().forEach((version, ids) -> ids.forEach(id -> live.credit(version, id)));
-        live.table.add(Share.all(in.getBytes()));
+        live.table.read(in);
         in.getList(each -> new Amendment(
                         each.getVarint(),
                         each.getString(),

@@ -97,6 +97,12 @@ final class Shadows {
                 .toList();
     }
 
+    long backlogBytes() {
+        return pending.stream()
+                .mapToLong(each -> each.owners.backlogBytes() + each.shadow.backlogBytes())
+                .sum();
+    }
+
     boolean tidy() {
         return pending.stream().anyMatch(each -> each.owners.step() || each.shadow.step());
     }
@@ -159,7 +165,8 @@ final class Shadows {
         out.putList(finished, out::putJson);
         out.putList(pending, each -> {
             out.putJson(each.window).putJson(each.lane).putVarint(each.openedAfterS);
-            out.putBytes(each.owners.get().encode()).putBytes(each.shadow.get().encode());
+            each.owners.write(out);
+            each.shadow.write(out);
             if (isRoot) {
                 out.putList(
                         each.parts.entrySet(),
@@ -174,8 +181,8 @@ final class Shadows {
                 each.getJson(Window.class),
                 each.getJson(Lane.class),
                 each.getVarint(),
-                table(each),
-                table(each),
+                new LazyTable().read(each),
+                new LazyTable().read(each),
                 parts(each))));
     }
 
@@ -185,11 +192,5 @@ final class Shadows {
             parts.put(in.getInt(), in.getJson(Comparison.class));
         }
         return parts;
-    }
-
-    private static LazyTable table(Decoder in) {
-        LazyTable table = new LazyTable();
-        table.get().addAll(in.getBytes());
-        return table;
     }
 }

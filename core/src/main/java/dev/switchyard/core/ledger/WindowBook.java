@@ -110,11 +110,8 @@ final class WindowBook {
         return live.values().stream().anyMatch(LiveWindow::tidy);
     }
 
-    /** Rows that wait take many times the room of their sums. */
-    void limitBacklog(long mostBytes) {
-        while (live.values().stream().mapToLong(LiveWindow::backlogBytes).sum() > mostBytes) {
-            tidy();
-        }
+    long backlogBytes() {
+        return live.values().stream().mapToLong(LiveWindow::backlogBytes).sum();
     }
 
     /** What the live windows took after the last commit. */

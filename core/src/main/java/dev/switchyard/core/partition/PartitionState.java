@@ -32,6 +32,7 @@ public final class PartitionState {
     private long keepThrough;
     private long trimS;
     private long lastEventsIndex;
+    private boolean rehearsable;
     private @Nullable Bookmark bookmark;
 
     public PartitionState(Settings settings, IdentityKey key, IdentityStore identities, Checkpoint from) {
@@ -68,7 +69,9 @@ public final class PartitionState {
         long beforeS = reader.timeS();
         long served = reader.served();
         boolean valid = reader.read(index, entry, IGNORE);
+        rehearsable = false;
         if (valid && entry instanceof Batch batch) {
+            rehearsable = batch.events().events().length() >= LEAST_REHEARSED_BYTES;
             remember(index, batch);
             // Served seconds never outrun log time, so this is also strictly past both horizons in log time.
             long aheadS = Math.max(0, batch.latestS() - beforeS);
@@ -165,14 +168,16 @@ public final class PartitionState {
         return reader.routing();
     }
 
-    /** With the events of the entry that was just applied; null if it has too few to be worth it. */
-    public @Nullable Rehearsal rehearse(int partition, Bytes applied) {
-        return lastEventsIndex == index()
-                        && PartitionEntry.decode(applied) instanceof Batch batch
-                        && batch.events().events().length() >= LEAST_REHEARSED_BYTES
-                ? new Rehearsal(
-                        settings, partition, key, identities, timeS(), new BlockReader(batch.events(), reader.names()))
-                : null;
+    /** Whether the entry that was just applied has enough events to rehearse with. */
+    public boolean canRehearse() {
+        return rehearsable;
+    }
+
+    /** With the events of the entry that was just applied, if {@link #canRehearse}. */
+    public Rehearsal rehearse(int partition, Bytes applied) {
+        Batch batch = (Batch) PartitionEntry.decode(applied);
+        return new Rehearsal(
+                settings, partition, key, identities, timeS(), new BlockReader(batch.events(), reader.names()));
     }
 
     /** Starts to lead. The nonce must differ from every other leader's, past and future. */

@@ -20,7 +20,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -151,10 +150,11 @@ class AdmissionTest {
     @Test
     void aRehearsalMeetsNewEventsAndResentOnesAndLeavesNoTrace() {
         judge(RandomEvents.encode(events.next(2, 50, 5)));
-        assertThat(follower.rehearse(0, lastApplied)).isNull();
+        assertThat(follower.canRehearse()).isFalse();
         judge(RandomEvents.encode(events.next(2000, 50, 5)));
         Set<String> before = Set.copyOf(atFollower.all);
-        Rehearsal rehearsal = Objects.requireNonNull(follower.rehearse(0, lastApplied));
+        assertThat(follower.canRehearse()).isTrue();
+        Rehearsal rehearsal = follower.rehearse(0, lastApplied);
         List<Verdict> runs = new ArrayList<>();
         for (int run = 0; run < 64; run++) {
             byte[] codes = rehearsal.judge();
@@ -170,7 +170,7 @@ class AdmissionTest {
     void aVoidBatchIsNotRehearsed() {
         judge(RandomEvents.encode(events.next(2000, 50, 5)));
         follower.apply(follower.index() + 1, lastApplied);
-        assertThat(follower.rehearse(0, lastApplied)).isNull();
+        assertThat(follower.canRehearse()).isFalse();
     }
 
     private static Bytes at(long... timesNanos) {

@@ -3,7 +3,6 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
-import dev.switchyard.core.partition.Rehearsal;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
@@ -123,12 +122,10 @@ final class PartitionMachine implements ReplicatedMachine {
 
     private void warmUpIfDue(Open current, Bytes applied) {
         if (node.warmUp().isDue()
+                && current.state.canRehearse()
                 && current.identities.isLoaded()
                 && replica.status().current()) {
-            Rehearsal rehearsal = current.state.rehearse(partition, applied);
-            if (rehearsal != null) {
-                node.warmUp().start(rehearsal, loop, () -> current.equals(open));
-            }
+            node.warmUp().start(current.state.rehearse(partition, applied), loop, () -> current.equals(open));
         }
     }
 
