@@ -28,7 +28,7 @@ import dev.switchyard.server.partition.WarmUp;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
-import dev.switchyard.server.runtime.Pools;
+import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.transport.Network;
@@ -47,7 +47,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -83,15 +82,14 @@ public final class Node implements AutoCloseable {
         // Apart, so that a flood of clients cannot delay heartbeats.
         Network peerNetwork = keep(new Network(Math.min(4, CORES)));
         Network clientNetwork = keep(new Network(Math.min(8, CORES)));
-        ExecutorService pool = Pools.startForReads("reads", Math.min(4, CORES + 1));
-        parts.push(pool::shutdownNow);
+        Readers readers = keep(Readers.start("reads", Math.min(4, CORES + 1)));
 
         String secret = config.charter().peerSecret();
         Rpc rpc = keep(new RpcClient(peerNetwork.loops(), secret, tls == null ? null : tls.mutualClient()));
         RpcServer peerPort = keep(new RpcServer(
                 peerNetwork.loops(), matches(secret), MAX_PEER_REQUEST_BYTES, tls == null ? null : tls.mutualServer()));
         LeaderCaller caller = keep(new LeaderCaller(rpc, config));
-        RemoteLedger ledger = new RemoteLedger(settings, caller, pool);
+        RemoteLedger ledger = new RemoteLedger(settings, caller, readers);
         Workers workers = keep(new Workers(settings));
         Loop watcher = keep(new Loop("room"));
         DiskSpace disk = new DiskSpace(config.data(), watcher);
@@ -106,8 +104,8 @@ public final class Node implements AutoCloseable {
         Partitions partitions = keep(new Partitions(
                 config.data().resolve("identities"), config, control, wall, disk, gauge, warmUp, workers, sender));
         watcher.every(200, () -> memory.look(partitions.identities(), partitions.replicas()));
-        LedgerService ledgerService = new LedgerService(config.data(), config.charter(), pool, ledger, peerPort);
-        Audits audits = new Audits(settings, control, ledger, caller, pool);
+        LedgerService ledgerService = new LedgerService(config.data(), config.charter(), readers, ledger, peerPort);
+        Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
         audits.serve(peerPort, partitions);
         control.onChange(ledgerService::timelineChanged);
         control.onChange(partitions::timelineChanged);

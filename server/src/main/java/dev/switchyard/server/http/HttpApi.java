@@ -7,6 +7,7 @@ import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.runtime.Pools;
+import dev.switchyard.server.runtime.Readers;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP interface: ingest, reads, commands, metrics and the console. */
 public final class HttpApi implements AutoCloseable {
-    // Two pools, so that reads go on while ingest is overloaded. A connection queues at most one task.
+    // Separate pools, so that reads go on while ingest is overloaded. A connection queues at most one task.
     private final ExecutorService decoders = Pools.start("http-decode");
-    private final ExecutorService renderers = Pools.startForReads("http-render");
+    private final Readers renderers = Readers.start("http-render", Pools.THREADS);
     private final List<Route> routes = new ArrayList<>();
     private final HttpPort port;
 
@@ -42,10 +43,10 @@ public final class HttpApi implements AutoCloseable {
     HttpApi(EventLoopGroup loops, @Nullable SslContext tls, Services node, List<Route> moreRoutes, HttpLimits limits) {
         routes.add(new EventsRoute(node.gateway(), node.settings(), node.metrics(), decoders).route(limits));
         routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers).routes());
-        routes.add(new UsageRoute(node.ledger(), node.settings(), renderers).route());
-        routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers).routes());
-        routes.addAll(new ControlRoutes(node.control(), renderers).routes());
-        routes.addAll(new MonitoringRoutes(node, renderers).routes());
+        routes.add(new UsageRoute(node.ledger(), node.settings(), renderers.prompt()).route());
+        routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers.prompt()).routes());
+        routes.addAll(new ControlRoutes(node.control(), renderers.prompt()).routes());
+        routes.addAll(new MonitoringRoutes(node, renderers.prompt()).routes());
         routes.addAll(StaticRoutes.routes());
         routes.addAll(moreRoutes);
         port = new HttpPort(loops, tls, new Router(routes, node.link()), limits, node.metrics());
@@ -64,6 +65,6 @@ public final class HttpApi implements AutoCloseable {
     public void close() {
         port.close();
         decoders.shutdownNow();
-        renderers.shutdownNow();
+        renderers.close();
     }
 }

@@ -9,12 +9,12 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.server.runtime.Readers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -30,13 +30,13 @@ final class WindowRoutes {
 
     private final LedgerClient ledger;
     private final Settings settings;
-    private final Executor renderers;
+    private final Readers renderers;
     /** A window of all tenants takes tens of megabytes while it is read and rendered. */
     private final Turns wholeWindows = new Turns();
 
     private record Owners(String status, long epoch, Map<String, int[]> owners) {}
 
-    WindowRoutes(LedgerClient ledger, Settings settings, Executor renderers) {
+    WindowRoutes(LedgerClient ledger, Settings settings, Readers renderers) {
         this.ledger = ledger;
         this.settings = settings;
         this.renderers = renderers;
@@ -54,14 +54,14 @@ final class WindowRoutes {
         boolean incomplete = request.flag("incomplete");
         if (rows.tenant() != null) {
             return ledger.window(window, rows, request.waitTime())
-                    .thenApplyAsync(view -> render(view, incomplete), renderers);
+                    .thenApplyAsync(view -> render(view, incomplete), renderers.prompt());
         }
         // Waiting takes no turn, or a few long polls would hold up every other reader.
         return ledger.window(window, Selection.NONE, request.waitTime())
                 .thenCompose(view -> WindowReply.headerOf(view, incomplete) == null
                         ? CompletableFuture.completedFuture(PENDING)
                         : wholeWindows.run(() -> ledger.window(window, rows, Duration.ZERO)
-                                .thenApplyAsync(whole -> render(whole, incomplete), renderers)));
+                                .thenApplyAsync(whole -> render(whole, incomplete), renderers.bulk())));
     }
 
     private static Response render(WindowView view, boolean incomplete) {
@@ -86,7 +86,7 @@ final class WindowRoutes {
 
     private CompletableFuture<Response> owners(Request request) {
         return ledger.owners(request.window(settings))
-                .thenApplyAsync(epoch -> epoch.map(WindowRoutes::fixed).orElse(UNOPENED), renderers);
+                .thenApplyAsync(epoch -> epoch.map(WindowRoutes::fixed).orElse(UNOPENED), renderers.prompt());
     }
 
     private static Response fixed(Epoch epoch) {

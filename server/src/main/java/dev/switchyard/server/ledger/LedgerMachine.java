@@ -16,6 +16,7 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.runtime.Loop;
+import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.ReplicaLog;
 import dev.switchyard.storage.Folders;
 import dev.switchyard.storage.RocksSealedStore;
@@ -26,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -46,7 +46,7 @@ final class LedgerMachine implements ReplicatedMachine {
     record Shared(
             Charter charter,
             ClusterLink link,
-            Executor readers,
+            Readers readers,
             RemoteLedger root,
             LongSupplier memoryLimitBytes,
             Consumer<LedgerMachine> onClose) {}
@@ -252,8 +252,8 @@ final class LedgerMachine implements ReplicatedMachine {
 
     private void finish(Question question, LedgerReads reads, CompletableFuture<Bytes> reply) {
         Supplier<Bytes> rest = question.answer().apply(reads);
-        if (question.slow()) {
-            reply.completeAsync(() -> finishOffThread(rest), node.readers);
+        if (question.finisher() != null) {
+            reply.completeAsync(() -> finishOffThread(rest), question.finisher().apply(node.readers));
         } else {
             reply.complete(rest.get());
         }

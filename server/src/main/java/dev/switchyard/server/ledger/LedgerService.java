@@ -20,13 +20,13 @@ import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ledger.LedgerWire.ChangesQuery;
 import dev.switchyard.server.ledger.LedgerWire.RowsQuery;
 import dev.switchyard.server.ledger.LedgerWire.WindowsQuery;
+import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.transport.RpcRegistry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -38,12 +38,12 @@ public final class LedgerService {
 
     private final Path data;
     private final Charter charter;
-    private final Executor readers;
+    private final Readers readers;
     private final RemoteLedger root;
     private final Map<GroupId, LedgerMachine> machines = new ConcurrentHashMap<>();
 
     /** The readers finish the answers that would hold up a group's thread. */
-    public LedgerService(Path data, Charter charter, Executor readers, RemoteLedger root, RpcRegistry peerPort) {
+    public LedgerService(Path data, Charter charter, Readers readers, RemoteLedger root, RpcRegistry peerPort) {
         this.data = data;
         this.charter = charter;
         this.readers = readers;
@@ -114,7 +114,7 @@ public final class LedgerService {
                                         .bytes();
                             };
                         },
-                        true)
+                        threads -> threads.of(query.rows()))
                 .settledIf(reads -> true);
     }
 
@@ -136,17 +136,17 @@ public final class LedgerService {
                         query.first().sizeS(),
                         query.first().startS() + i * query.first().sizeS()))
                 .toList();
+        Selection wanted = new Selection(query.tenant(), query.buckets());
         return Question.inTwoParts(
                         reads -> {
                             List<Optional<Epoch>> owners =
                                     windows.stream().map(reads::owners).toList();
                             List<Supplier<WindowRows>> rows = windows.stream()
-                                    .map(window -> reads.windowLater(
-                                            window, new Selection(query.tenant(), query.buckets()), query.count() == 1))
+                                    .map(window -> reads.windowLater(window, wanted, query.count() == 1))
                                     .toList();
                             return () -> LedgerWire.writeWindows(owners, rows);
                         },
-                        query.tenant() == null || windows.size() > 1)
+                        query.tenant() == null || windows.size() > 1 ? threads -> threads.of(wanted) : null)
                 .after(null)
                 .settledIf(reads -> windows.stream().allMatch(reads::isSealed))
                 .waitingFor(reads -> reads.isFinal(query.first()), query.waitMs());
@@ -161,12 +161,12 @@ public final class LedgerService {
     }
 
     private static Question backupFrames(long afterPosition, long throughPosition) {
-        return Question.inTwoParts(reads -> reads.backupFrames(afterPosition, throughPosition), true);
+        return Question.inTwoParts(reads -> reads.backupFrames(afterPosition, throughPosition), Readers::bulk);
     }
 
     /** The value must never change, as another thread encodes it. */
     private static Question json(Function<LedgerReads, Object> value) {
-        return Question.inTwoParts(value.andThen(taken -> () -> Json.encode(taken)), true);
+        return Question.inTwoParts(value.andThen(taken -> () -> Json.encode(taken)), Readers::prompt);
     }
 
     private static Question owners(Window window) {

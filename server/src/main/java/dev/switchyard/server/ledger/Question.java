@@ -3,6 +3,8 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.runtime.Readers;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param offer what must be in the log before the answer, with every tick that the leader knows; null to write nothing
  * @param settled whether the answer can never change again, so that it needs no barrier
  * @param ready whether the answer is the one that the caller would wait for
- * @param slow whether the answer's second part reads the disk or many rows
+ * @param finisher chooses where the answer's second part runs; null if that is too quick to be worth a thread
  */
 record Question(
         Function<LedgerReads, Supplier<Bytes>> answer,
@@ -23,7 +25,7 @@ record Question(
         Predicate<LedgerReads> settled,
         Predicate<LedgerReads> ready,
         long waitMs,
-        boolean slow) {
+        @Nullable Function<Readers, Executor> finisher) {
 
     static Question of(Function<LedgerReads, Bytes> answer) {
         return inTwoParts(
@@ -31,22 +33,23 @@ record Question(
                     Bytes bytes = answer.apply(reads);
                     return () -> bytes;
                 },
-                false);
+                null);
     }
 
-    static Question inTwoParts(Function<LedgerReads, Supplier<Bytes>> answer, boolean slow) {
-        return new Question(answer, Offer.NOTHING, reads -> false, reads -> true, 0, slow);
+    static Question inTwoParts(
+            Function<LedgerReads, Supplier<Bytes>> answer, @Nullable Function<Readers, Executor> finisher) {
+        return new Question(answer, Offer.NOTHING, reads -> false, reads -> true, 0, finisher);
     }
 
     Question after(@Nullable Offer offered) {
-        return new Question(answer, offered, settled, ready, waitMs, slow);
+        return new Question(answer, offered, settled, ready, waitMs, finisher);
     }
 
     Question settledIf(Predicate<LedgerReads> test) {
-        return new Question(answer, offer, test, ready, waitMs, slow);
+        return new Question(answer, offer, test, ready, waitMs, finisher);
     }
 
     Question waitingFor(Predicate<LedgerReads> test, long upToMs) {
-        return new Question(answer, offer, settled, test, upToMs, slow);
+        return new Question(answer, offer, settled, test, upToMs, finisher);
     }
 }

@@ -18,6 +18,7 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.LedgerWire.ChangesQuery;
 import dev.switchyard.server.ledger.LedgerWire.WindowsQuery;
 import dev.switchyard.server.runtime.Loop;
+import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.transport.GroupCaller;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -41,10 +41,10 @@ public final class RemoteLedger implements LedgerClient {
     private final Settings settings;
     private final LedgerCalls calls;
 
-    /** Large replies are decoded and sorted on the executor, as they would stall a network thread. */
-    public RemoteLedger(Settings settings, GroupCaller caller, Executor decoders) {
+    /** Large replies are decoded and sorted by the readers, as they would stall a network thread. */
+    public RemoteLedger(Settings settings, GroupCaller caller, Readers readers) {
         this.settings = settings;
-        calls = new LedgerCalls(caller, decoders);
+        calls = new LedgerCalls(caller, readers);
     }
 
     @Override
@@ -72,9 +72,10 @@ public final class RemoteLedger implements LedgerClient {
 
     private CompletableFuture<List<WindowView>> windows(Window first, int count, Selection rows, long waitMs) {
         WindowsQuery query = new WindowsQuery(first, count, rows.tenant(), rows.buckets(), waitMs);
-        return new ShardRows(calls, settings)
+        LedgerCalls reading = calls.reading(rows);
+        return new ShardRows(reading, settings)
                 .complete(
-                        () -> calls.call(
+                        () -> reading.call(
                                 GroupId.LEDGER,
                                 LedgerWire.WINDOWS,
                                 out -> out.putJson(query),
@@ -87,7 +88,7 @@ public final class RemoteLedger implements LedgerClient {
                                 .map(read ->
                                         read.rows().narrowedTo(rows.buckets()).view(read.owners()))
                                 .toList(),
-                        rows.tenant() == null ? calls.decoders() : Runnable::run);
+                        rows.tenant() == null ? reading.decoders() : Runnable::run);
     }
 
     @Override
@@ -132,7 +133,7 @@ public final class RemoteLedger implements LedgerClient {
     }
 
     RemoteBackups backups() {
-        return new RemoteBackups(calls, settings);
+        return new RemoteBackups(calls.reading(Selection.ALL), settings);
     }
 
     GroupId groupOf(int partition) {

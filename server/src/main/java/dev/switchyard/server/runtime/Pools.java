@@ -2,27 +2,32 @@ package dev.switchyard.server.runtime;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Threads for work that would stall a loop or a network thread. */
 public final class Pools {
-    private static final int THREADS =
+    /** One a core, and 2 to 8 in all. */
+    public static final int THREADS =
             Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors()));
 
     private Pools() {}
 
-    /** One daemon thread a core, and 2 to 8 in all. */
     public static ExecutorService start(String name) {
-        return Executors.newFixedThreadPool(THREADS, new DefaultThreadFactory(name, true));
+        return start(name, THREADS, Thread.NORM_PRIORITY);
     }
 
-    /** As {@link #startForReads(String, int)}, with as many threads as {@link #start}. */
-    public static ExecutorService startForReads(String name) {
-        return startForReads(name, THREADS);
-    }
-
-    /** For what no ack and no window's close waits for. On a busy core, these threads give way to the others. */
-    public static ExecutorService startForReads(String name, int threads) {
-        return Executors.newFixedThreadPool(threads, new DefaultThreadFactory(name, true, Thread.MIN_PRIORITY));
+    /** Starts them all now, since on Linux a thread can never outrank the one that started it. */
+    static ExecutorService start(String name, int threads, int priority) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads,
+                threads,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory(name, true, priority));
+        pool.prestartAllCoreThreads();
+        return pool;
     }
 }
