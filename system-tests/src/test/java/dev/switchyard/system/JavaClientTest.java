@@ -2,6 +2,7 @@ package dev.switchyard.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.BatchResult;
@@ -29,6 +30,7 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.spi.ToolProvider;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +61,29 @@ class JavaClientTest {
     @AfterEach
     void startWhatWasKilled() {
         CLUSTER.local().up();
+    }
+
+    @Test
+    void acksOutrankCompilersBulkReadsAndWorkersOnABusyCore() throws IOException {
+        assumeThat(niceValues(ProcessHandle.current()).values()).containsOnly(0);
+        long pid = CLUSTER.local().pid(CLUSTER.local().names().get(0)).orElseThrow();
+        ProcessHandle node = ProcessHandle.of(pid).orElseThrow();
+        assertThat(niceValues(node))
+                .containsAllEntriesOf(Map.of("partitions", 0, "network", 0, "ledger", 0, "reads", 0, "VM Thread", 0))
+                .containsAllEntriesOf(Map.of("C1 CompilerThre", 4, "bulk-reads", 8));
+        assertThat(niceValues(node.children().findAny().orElseThrow())).containsEntry("job", 6);
+    }
+
+    /** The highest of each kind of thread. */
+    private static Map<String, Integer> niceValues(ProcessHandle process) throws IOException {
+        Process ps = new ProcessBuilder("ps", "-L", "-o", "ni=,comm=", "-p", Long.toString(process.pid())).start();
+        return new String(ps.getInputStream().readAllBytes(), UTF_8)
+                .lines()
+                .map(line -> line.strip().split(" +", 2))
+                .collect(Collectors.toMap(
+                        fields -> fields[1].replaceAll("-[0-9-]*$", ""),
+                        fields -> Integer.valueOf(fields[0]),
+                        Math::max));
     }
 
     @Test
