@@ -13,6 +13,7 @@ written before any code.
 | | [Restart](restart.md) | How does a start not depend on how much log is kept? |
 | | [Loading](loading.md) | How is a replica useful before it has read its identities? |
 | | [Busy cores](busy-cores.md) | Why did a handover cost more than a crash, and where should leaders go? |
+| | [Acks first](acks-first.md) | Why does a saturated node fall so far behind, and who gets its core? |
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
 | | [Hour ownership](hour-ownership.md) | One rule for every size, or hours as sums of minutes? |

@@ -54,7 +54,7 @@ The second was kept: the ack has 250 ms to spend, and every request also costs i
 100 ms, so past about 100 nodes the requests grow again, to 10,000 a second at 1,000 nodes. At that size gateways use a [relay](relay.md).
 
 Sharing a request would tie every partition in it to the slowest. So a node replies after 200 ms with what it has and a
-ticket for the rest.
+ticket for the rest. Doing so when it had nothing yet turned out to [flood a slow node](acks-first.md).
 
 One mistake, found by reading: the gateway backed off from an overloaded partition just as the client does. But it does
 not resend those events, so the pause only made later requests wait seconds for their 429. It now backs off only from a
