@@ -227,7 +227,7 @@ some of the change may be theirs.
 Handing a leader back to a restarted one-core node held acks for 3.3 to 4.5 s, five times in two checks. Its JVM had never judged an event, and had a tenth of the core to do it
 with. See [busy cores](busy-cores.md). The next check of the same plans, at c38d2d7, had no such gap over 2 s at 400,000 events/s. Power loss on all nine with shards took 28 s, so the 44 s did not recur.
 
-## Misses that are not fixed
+## Two long failovers
 
 That check was worse in another way. Both of its gaps that were far over 3 s look alike.
 
@@ -239,9 +239,24 @@ That check was worse in another way. Both of its gaps that were far over 3 s loo
 | The job | was broken, and workers were dying every few seconds | the same |
 | Relief | a partition left after 9 s | after 15 and 18 s |
 
-In both, a first batch was acknowledged after 2.7 s, so the elections were over by then, and the rest was their winner. A lot decides between two followers, unless one is loading. The next thing to try is to let a node that is saturated, or was
+In both, a first batch was acknowledged after 2.7 s, so the elections were over by then, and the rest was their winner. A lot decides between two followers, unless one is loading. The next thing that I tried was to let a node that is saturated, or was
 slow of late, stand last too. Both rivals must see the same answer, or they lose a second by yielding to each other, so it needs a steady flag and not a CPU reading.
 
 I cannot rule out that my changes made these two worse. A worker that starts in a third of the time can also crash and replay more often, and a warm one-core node now
 spends about a tenth more CPU. Nor can I rule it out for the cluster at 1M events/s, which ran behind for 15 minutes where the last check's had cleared its backlog in 70 s. An hour earlier,
 the old build had fallen 60 s behind at that rate on other machines, while the new one fell 12 and 33 s behind beside it.
+
+The causes turned out to be others: extra requests, too many entries, and an even share of the core. See [acks first](acks-first.md).
+
+## Misses that are not fixed
+
+No separate machines could be had for the next check, at 63b51bb. It ran the same plans and seeds on one machine, with two thirds of a core for each node and SIGKILL for power loss, and without
+cuts, slow or full disks and clock steps. So it is a different test, and does not clear the misses above.
+
+The longest of 17 gaps was 2.2 s. The frozen leader of control, again with workers dying, took 1.4 s. The leader of two shards took under 1 s, but no job was broken that time. Two things missed.
+
+- **Two windows were 5.4 and 5.0 s late** after a node was destroyed. Every JVM was 90 s old, and chaos had just patched the lane that lagged, twice. A patch does that with no fault at all: the old
+  worker stops when the new one has loaded, and the new one then replays up to 10 s of log in the interpreter. With seven patches a run on cores slowed to 0.6, the latest window was 3.3 s for the old build, 2.7 and
+  5.9 s with workers at nice 6, and 4.0 s at nice 3. So the nice value may add to it, and is not its cause. The fix to try is to keep the old worker until the new one has replayed.
+- **After all nine were killed, 9 of 18 nodes took over 30 s to catch up,** one of them 69 s. They start cold into 30 s of backlog, and replicas fall behind again while it drains. Side by side, the old build
+  drained it no sooner: acks were prompt again after about 60 s in both, with worst waits of 29 s before and 24 s after.
