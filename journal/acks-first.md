@@ -9,7 +9,7 @@ So I made the fault common. Two clusters of nine nodes ran side by side on one m
 core. At 400,000 events/s, with three ledger shards and `chaos --commands all`, each node was frozen once in 200 s. A patched build logged each step of an election, and a sampler read every thread's run and wait time.
 
 - **Elections were not the problem.** They ended after 1.1 to 1.8 s even on a cluster that was 40 s behind, and seldom later.
-- **Events were not the cost.** Judging and jobs took about a tenth of a node's CPU. Sockets and Ratis took a third, the compilers another third.
+- **Events were not the cost.** Judging and jobs took about a tenth of a node's CPU. Sockets and Ratis took over a quarter, and the compilers a third.
 - **The slowest node got the most requests.** A node answered every request within 200 ms, with a ticket if it had nothing yet. A sender makes 90 requests a second, so at 3 s of delay that comes to
   1,350 more a second, just to ask again. I found this by reading, after the sockets had been the largest thread on every stalled node.
 - **A one-core node had a large node's budget** of 200 log entries a second. At 1,100 events an entry, the entry cost far more than its events.
@@ -25,13 +25,15 @@ fall into the backlog of a cold start. The host's own speed changed by half with
 | 2/3 | the old build | [nice values by thread](acks-first/renice.py) | 14.4 → 3.1 | 7 → 2 | 42 → 17 |
 | 2/3 | fewer requests | and 120 ms between entries | 4.6 → 1.6 | 6 → 1 | 14 → 3.1 |
 | 2/3 | both of those | and nice values | 2.6 → 0.7 | 2 → 0 | 8.5 → 2.1 |
+| 2/3 | all that was kept but nice values | nice values by thread | 1.7 → 0.9 | 2 → 1 | 3.4 → 6.1 |
+| 2/3 | both compilers at nice 8 | and reads, twice | 4.7 → 2.1, 1.5 → 1.7 | 3 → 1, 2 → 1 | 20 → 9.6, 4.2 → 9.0 |
 | 2/3 | only the optimizing compilers lowered | also quick compilers, reads and workers' starts | 1.1 → 0.8 | 0 → 0 | 3.0 → 2.2 |
 | 2/3 | the JVM's own priorities | nice values by thread, twice | 0.3 → 0.3 | 0 → 0 | 1.6 → 1.9 |
 | 1/2 | the old build | all but workers at nice 6, twice | 2.3 → 1.1, 0.9 → 0.5 | 1 → 1, 1 → 0 | 7.0 → 6.3, 3.1 → 2.4 |
 | 1/2 | that build | workers at nice 6 | 0.6 → 0.5 | 1 → 0 | 3.2 → 2.4 |
 | 0.45 | the old build | what was kept | 4.4 → 1.0 | 4 → 0 | 18 → 2.8 |
 
-The 6.3 s was a node that won two partitions while three workers were starting. Their threads took four shares of the core, which is why whole workers are now lowered.
+The 6.1 s was a cold node that won three partitions of five. The 6.3 s was a node that won two partitions while three workers were starting. Their threads took four shares of the core, which is why whole workers are now lowered.
 
 ## What was kept
 
@@ -50,6 +52,8 @@ The risk was that ingest would starve workers. At 2.5M events/s, about twice wha
 
 Flat out on 16 cores, by turns, a million events cost 1.43, 1.09 and 1.46 CPU-seconds before, and 1.14, 1.15 and 1.20 after. On 4 cores it was 2.25, 1.50 and 2.33, against 1.45, 1.73 and 1.56. The old
 build's two bad runs waited most for their host, so I claim no gain; in the one quiet pair the new build cost 5% and 15% more. The latest window was under 1 s in all twelve runs.
+
+Lowered workers may make a window later after a patch. See [the check that followed](bugs-found-by-faults.md#misses-that-are-not-fixed).
 
 ## What failed
 

@@ -47,7 +47,7 @@ sees the store through a view that claims nothing, so it cannot change a verdict
 Lateness also catches a lossy link: with 15% loss and 200 to 300 ms of delay, the node's three partitions left after 6, 9 and 28 s. Acks waited up to 5.1 s until then, and afterwards were under 0.7 s while the link stayed bad.
 
 Flat out on 32 cores, by turns, an event costs what it did: 1.27, 1.10 and 1.20 CPU-seconds a million before, and 1.06, 1.09 and 1.16 after. The independent check that followed
-[still had two long failovers](bugs-found-by-faults.md#misses-that-are-not-fixed).
+[still had two long failovers](bugs-found-by-faults.md#two-long-failovers).
 
 ## What a review found
 
