@@ -48,6 +48,8 @@ every start, and the values are absolute, so they override a `nice` around the n
 
 ## What it costs
 
+Acks on one-core nodes are slower when all is well. In an hour at 1M events/s on nine pinned cores, the median was 100 ms and the p99 150 ms, where a typical p99 had been about 90.
+
 The risk was that ingest would starve workers. At 2.5M events/s, about twice what the slowed clusters took, windows after the first 20 s were at most 3.5 s late, against 5.6 s for the old build beside it. Both fell 90 s behind.
 
 Flat out on 16 cores, by turns, a million events cost 1.43, 1.09 and 1.46 CPU-seconds before, and 1.14, 1.15 and 1.20 after. On 4 cores it was 2.25, 1.50 and 2.33, against 1.45, 1.73 and 1.56. The old
