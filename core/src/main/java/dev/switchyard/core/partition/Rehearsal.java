@@ -54,7 +54,6 @@ public final class Rehearsal {
         this.timeS = timeS;
         admission = admissionUnder(OTHER_KEY);
         while (sample.size() < SAMPLE_BYTES && event.next()) {
-
             EventFormat.write(
                     sample,
                     event.timeNanos(),

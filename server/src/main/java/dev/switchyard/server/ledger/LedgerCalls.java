@@ -1,10 +1,8 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
-import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.transport.GroupCaller;
 import java.time.Duration;
 import java.util.List;
@@ -13,23 +11,14 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Calls the leaders of the ledger's groups. Large replies are decoded by the decoders, not on a network thread. */
-record LedgerCalls(GroupCaller caller, Readers readers, Executor decoders) {
+/** Calls the leaders of the ledger's groups. Large replies are decoded on the executor, not on a network thread. */
+record LedgerCalls(GroupCaller caller, Executor decoders) {
     /** Long enough to outlast an election. */
     static final Duration PATIENCE = Duration.ofSeconds(5);
 
     static final Consumer<Encoder> NO_BODY = out -> {};
 
     private static final int SMALL_REPLY_BYTES = 32 * 1024;
-
-    LedgerCalls(GroupCaller caller, Readers readers) {
-        this(caller, readers, readers.prompt());
-    }
-
-    /** For calls that are answered with those rows. */
-    LedgerCalls reading(Selection rows) {
-        return new LedgerCalls(caller, readers, readers.of(rows));
-    }
 
     <T> CompletableFuture<T> call(GroupId group, int method, Consumer<Encoder> body, Function<Bytes, T> decode) {
         return call(group, method, body, 0, decode);

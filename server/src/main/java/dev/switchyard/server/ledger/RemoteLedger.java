@@ -39,12 +39,14 @@ public final class RemoteLedger implements LedgerClient {
     private static final int WINDOWS_AT_ONCE = 1_000;
 
     private final Settings settings;
+    private final Readers readers;
     private final LedgerCalls calls;
 
     /** Large replies are decoded and sorted by the readers, as they would stall a network thread. */
     public RemoteLedger(Settings settings, GroupCaller caller, Readers readers) {
         this.settings = settings;
-        calls = new LedgerCalls(caller, readers);
+        this.readers = readers;
+        calls = new LedgerCalls(caller, readers.prompt());
     }
 
     @Override
@@ -72,7 +74,7 @@ public final class RemoteLedger implements LedgerClient {
 
     private CompletableFuture<List<WindowView>> windows(Window first, int count, Selection rows, long waitMs) {
         WindowsQuery query = new WindowsQuery(first, count, rows.tenant(), rows.buckets(), waitMs);
-        LedgerCalls reading = calls.reading(rows);
+        LedgerCalls reading = new LedgerCalls(calls.caller(), readers.of(rows));
         return new ShardRows(reading, settings)
                 .complete(
                         () -> reading.call(
@@ -133,7 +135,7 @@ public final class RemoteLedger implements LedgerClient {
     }
 
     RemoteBackups backups() {
-        return new RemoteBackups(calls.reading(Selection.ALL), settings);
+        return new RemoteBackups(new LedgerCalls(calls.caller(), readers.bulk()), settings);
     }
 
     GroupId groupOf(int partition) {
