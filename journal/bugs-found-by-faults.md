@@ -239,14 +239,14 @@ That check was worse in another way. Both of its gaps that were far over 3 s loo
 | The job | was broken, and workers were dying every few seconds | the same |
 | Relief | a partition left after 9 s | after 15 and 18 s |
 
-In both, a first batch was acknowledged after 2.7 s, so the elections were over by then, and the rest was their winner. A lot decides between two followers, unless one is loading. The next thing that I tried was to let a node that is saturated, or was
-slow of late, stand last too. Both rivals must see the same answer, or they lose a second by yielding to each other, so it needs a steady flag and not a CPU reading.
+In both, a first batch was acknowledged after 2.7 s, so the elections were over by then, and the rest was their winner. A lot decides between two followers, unless one is loading. The next thing that I tried was to let a node that was
+slow of late stand last too. Both rivals must see the same answer, or they lose a second by yielding to each other, so it needs a steady flag and not a CPU reading.
 
 I cannot rule out that my changes made these two worse. A worker that starts in a third of the time can also crash and replay more often, and a warm one-core node now
 spends about a tenth more CPU. Nor can I rule it out for the cluster at 1M events/s, which ran behind for 15 minutes where the last check's had cleared its backlog in 70 s. An hour earlier,
 the old build had fallen 60 s behind at that rate on other machines, while the new one fell 12 and 33 s behind beside it.
 
-The causes turned out to be others: extra requests, too many entries, and an even share of the core. See [acks first](acks-first.md).
+On slowed cores, gaps like these had other causes: extra requests, too many entries, and an even share of the core. That these two had the same is likely, and not shown. See [acks first](acks-first.md).
 
 ## Misses that are not fixed
 
