@@ -36,7 +36,9 @@ public final class Pipe {
         /** From the worker: the run is over, because of this event. */
         STUCK,
         /** From the worker, every second: how busy it is, in thousandths. */
-        BEAT
+        BEAT,
+        /** To the worker, which sends it back when the run has finished the entries before it. */
+        MARK
     }
 
     /** A message about one run is named by its task's attempt; any other by 0. */

@@ -64,6 +64,7 @@ final class Runner implements Runnable {
                 switch (message.kind()) {
                     case OPEN -> open(Bodies.Open.decode(message.body()));
                     case ENTRY -> apply(message);
+                    case MARK -> out.accept(message);
                     default -> runs.remove(message.attempt());
                 }
             }

@@ -12,6 +12,7 @@ import dev.switchyard.server.worker.RunListener;
 import dev.switchyard.server.worker.WorkerProcess;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,10 +43,12 @@ final class Feed implements RunListener {
     private final Source source;
     private final WorkerProcess worker;
     private final Task task;
-    private final Sink sink;
+    private final CompletableFuture<Void> replayed = new CompletableFuture<>();
+    private Sink sink;
     private long fedIndex;
     private long uncreditedBytes;
     private boolean reading;
+    private boolean marked;
     private boolean closed;
 
     Feed(Source source, WorkerProcess worker, Task task, Sink sink) {
@@ -61,6 +64,15 @@ final class Feed implements RunListener {
         catchUp();
     }
 
+    /** Completes on the loop once the worker has got to where the feed first met the end of the log, or the run is over. */
+    CompletableFuture<Void> replayed() {
+        return replayed;
+    }
+
+    void redirect(Sink other) {
+        sink = other;
+    }
+
     long attempt() {
         return task.attempt();
     }
@@ -74,6 +86,10 @@ final class Feed implements RunListener {
     }
 
     void catchUp() {
+        if (fedIndex >= source.state.index() && !marked && !closed) {
+            marked = true;
+            worker.mark(task.attempt());
+        }
         if (fedIndex >= source.state.index() || !mayFeed()) {
             return;
         }
@@ -122,6 +138,11 @@ final class Feed implements RunListener {
     }
 
     @Override
+    public void reachedMark() {
+        whileOpen(() -> replayed.complete(null));
+    }
+
+    @Override
     public void ended(WorkerReport.@Nullable Stuck stuck) {
         whileOpen(() -> {
             close();
@@ -141,6 +162,7 @@ final class Feed implements RunListener {
         if (!closed) {
             closed = true;
             worker.close(task.attempt());
+            replayed.complete(null);
         }
     }
 }

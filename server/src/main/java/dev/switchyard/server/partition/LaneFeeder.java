@@ -32,6 +32,7 @@ final class LaneFeeder implements Feed.Sink {
     private final CommitSender sender;
     private @Nullable Feed feed;
     private @Nullable WorkerProcess worker;
+    private @Nullable Handover handover;
     private long retryAtMs = Long.MIN_VALUE;
     private long computedS;
     /** The tick after which the job got stuck, or -1. */
@@ -57,18 +58,20 @@ final class LaneFeeder implements Feed.Sink {
             retryAtMs = Loop.nowMs() + REJECTED_RETRY_MS;
         }
         WorkerProcess ready = workers.want(lane);
-        if (feed != null) {
+        if (ready != null && (!ready.equals(worker) || (feed == null && Loop.nowMs() >= retryAtMs))) {
+            start(ready, cursorS);
+        } else if (feed != null) {
             feed.catchUp();
-        } else if (ready != null && (Loop.nowMs() >= retryAtMs || !ready.equals(worker))) {
-            start(ready, REPLAY_ALL ? source.state().oldestS() : cursorS);
         }
     }
 
-    private void start(WorkerProcess ready, long cursorS) {
+    private void start(WorkerProcess ready, long ledgerS) {
+        long cursorS = REPLAY_ALL ? source.state().oldestS() : ledgerS;
         Checkpoint from = source.state().checkpointFor(cursorS);
         if (from != null) {
             worker = ready;
             computedS = cursorS;
+            Feed old = feed;
             feed = new Feed(
                     source,
                     ready,
@@ -79,6 +82,11 @@ final class LaneFeeder implements Feed.Sink {
                             ThreadLocalRandom.current().nextLong(),
                             null),
                     this);
+            if (old != null) {
+                handover = new Handover(old, ledgerS, sender);
+                old.redirect(handover);
+                feed.replayed().thenRun(handover::end);
+            }
             feed.start(from);
         }
     }
@@ -86,6 +94,9 @@ final class LaneFeeder implements Feed.Sink {
     void applied(long previousIndex, long index, Bytes entry) {
         if (feed != null) {
             feed.applied(previousIndex, index, entry);
+        }
+        if (handover != null) {
+            handover.applied(previousIndex, index, entry);
         }
     }
 
@@ -96,6 +107,9 @@ final class LaneFeeder implements Feed.Sink {
 
     @Override
     public void committed(Commit chunk) {
+        if (handover != null) {
+            handover.yieldTo(chunk);
+        }
         sender.offer(chunk);
         computedS = chunk.toS();
         if (computedS > stuckAfterS) {

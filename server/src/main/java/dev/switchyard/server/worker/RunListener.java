@@ -11,6 +11,8 @@ public interface RunListener {
     /** The worker has finished with this many bytes of entries. */
     void credited(long bytes);
 
+    void reachedMark();
+
     /** The run is over without having been closed. The event is given if it was to blame. */
     void ended(WorkerReport.@Nullable Stuck stuck);
 }

@@ -22,6 +22,7 @@ final class Supervised {
     private static final Logger LOG = LoggerFactory.getLogger(Supervised.class);
     private static final int SILENT_LOOKS = 15 * Workers.LOOKS_PER_SECOND;
     private static final int LOADING_LOOKS = 60 * Workers.LOOKS_PER_SECOND;
+    private static final int HANDOVER_LOOKS = 10 * Workers.LOOKS_PER_SECOND;
     private static final long MAX_PAUSE_MS = 10_000;
     private static final long STUCK_PAUSE_MS = 5_000;
 
@@ -37,8 +38,11 @@ final class Supervised {
     private long pauseMs;
     private long startAtMs = Long.MIN_VALUE;
     private volatile @Nullable WorkerProcess process;
-    /** The lane's process from before a patch. It computes until this one is ready, which takes seconds on a busy core. */
+    /** The lane's process from before a patch. It computes until this one has loaded and replayed. */
     private volatile @Nullable WorkerProcess predecessor;
+
+    private volatile boolean hasLoaded;
+    private int handoverLooks;
 
     private volatile @Nullable String loadError;
     private final AtomicInteger crashes = new AtomicInteger();
@@ -52,10 +56,11 @@ final class Supervised {
     }
 
     /**
-     * Stops the lane's earlier build when this one has loaded or failed. One that is stuck stops at once, and so does a
-     * shadow, whose totals would count against the new build.
+     * Stops the lane's earlier build when this one has taken over its runs, or failed to load. One that is stuck stops at
+     * once, and so does a shadow, whose totals would count against the new build.
      */
     void succeed(Supervised earlier) {
+        earlier.stopPredecessor();
         predecessor = earlier.stuck.isEmpty() && !lane.shadow() ? earlier.loaded() : null;
         if (predecessor == null) {
             earlier.stop();
@@ -71,12 +76,16 @@ final class Supervised {
     }
 
     void setStuck(int partition, WorkerReport.@Nullable Stuck event) {
-        if (predecessor == null) {
+        if (predecessor == null || hasLoaded) {
             stuck.compute(partition, (key, before) -> event);
         }
     }
 
     void look(long nowMs) {
+        WorkerProcess old = predecessor;
+        if (old != null && hasLoaded && (old.isIdle() || ++handoverLooks > HANDOVER_LOOKS)) {
+            stopPredecessor();
+        }
         WorkerProcess running = process;
         if (running == null) {
             if (nowMs >= startAtMs) {
@@ -116,7 +125,14 @@ final class Supervised {
             WorkerProcess started =
                     new WorkerProcess(lane.toString(), settings, build, jar == null ? null : jar.join());
             process = started;
-            started.ready().whenComplete((ready, failure) -> stopPredecessor()).thenRun(onReady);
+            started.ready().whenComplete((ready, failure) -> {
+                if (failure == null) {
+                    hasLoaded = true;
+                    onReady.run();
+                } else {
+                    stopPredecessor();
+                }
+            });
         } catch (IOException | CompletionException e) {
             LOG.warn("Could not start the worker of {}: {}", lane, e.toString());
             stopPredecessor();
@@ -142,7 +158,7 @@ final class Supervised {
     @Nullable
     WorkerProcess ready() {
         WorkerProcess old = predecessor;
-        return old != null && old.isReady() ? old : loaded();
+        return old != null && !hasLoaded && old.isReady() ? old : loaded();
     }
 
     private @Nullable WorkerProcess loaded() {

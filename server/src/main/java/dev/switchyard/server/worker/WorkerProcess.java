@@ -99,10 +99,19 @@ public final class WorkerProcess implements AutoCloseable {
         }
     }
 
+    /** Has the run's listener told when all that was fed so far is done. */
+    public void mark(long attempt) {
+        outbox.add(new Message(Kind.MARK, attempt, 0, Bytes.EMPTY));
+    }
+
     /** Exactly once for each run, also after it has ended. */
     public void close(long attempt) {
         runs.remove(attempt);
         outbox.add(new Message(Kind.CLOSE, attempt, 0, Bytes.EMPTY));
+    }
+
+    boolean isIdle() {
+        return runs.isEmpty();
     }
 
     boolean hasEnded() {
@@ -166,6 +175,7 @@ public final class WorkerProcess implements AutoCloseable {
             case COMMIT ->
                 Optional.ofNullable(run).ifPresent(open -> open.committed(Commit.read(new Decoder(message.body()))));
             case CREDIT -> Optional.ofNullable(run).ifPresent(open -> open.credited(message.number()));
+            case MARK -> Optional.ofNullable(run).ifPresent(RunListener::reachedMark);
             default -> throw new MalformedException("a worker sent " + message.kind());
         }
     }

@@ -31,6 +31,10 @@ class SupervisedTest {
             patched.look(0);
             ready.acquire();
             assertThat(patched.ready()).isNotNull().isNotSameAs(oldProcess);
+            assertThat(patched.report().ready())
+                    .as("while the old one may commit")
+                    .isFalse();
+            patched.look(0);
             assertThat(patched.report().ready()).isTrue();
             while (old.ready() != null) {
                 Thread.sleep(5);

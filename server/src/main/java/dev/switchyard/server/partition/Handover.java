@@ -1,0 +1,56 @@
+package dev.switchyard.server.partition;
+
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.ledger.CommitSender;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The run of a build from before a patch. It goes on committing while the new build's run replays, which takes a cold
+ * JVM seconds on a busy core. The ledger takes each tick from whichever run has it first.
+ */
+final class Handover implements Feed.Sink {
+    private final Feed old;
+    private final CommitSender sender;
+    private long finishedS;
+
+    Handover(Feed old, long cursorS, CommitSender sender) {
+        this.old = old;
+        this.sender = sender;
+        finishedS = cursorS;
+    }
+
+    /** Ends the old run before the new one offers a tick that both are at, since their chunks would spoil each other. */
+    void yieldTo(Commit chunk) {
+        if (chunk.toS() > finishedS) {
+            end();
+        }
+    }
+
+    void applied(long previousIndex, long index, Bytes entry) {
+        old.applied(previousIndex, index, entry);
+    }
+
+    void end() {
+        old.close();
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return sender.hasRoom();
+    }
+
+    @Override
+    public void committed(Commit chunk) {
+        sender.offer(chunk);
+        if (chunk.last()) {
+            finishedS = chunk.toS();
+        }
+    }
+
+    @Override
+    public void failed(WorkerReport.@Nullable Stuck stuck) {
+        // The new run covers the same events, and only its failure is the version's.
+    }
+}
