@@ -16,7 +16,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places after the snapshot from which a machine can go on, one file each. They are never synced or sent to a peer:
+ * Places after the snapshot from which a machine can go on, one file each. They are never sent to a peer:
  * losing one only makes a start replay more of the log.
  */
 final class Bookmarks {
@@ -54,6 +54,12 @@ final class Bookmarks {
         out.putFixed(checksum(out.array(), out.size()));
         stored.add(mark.last.index());
         Files.write(pathOf(mark.last.index()), out.bytes().copy());
+    }
+
+    /** Safe while the files change. */
+    void sync(long index) throws IOException {
+        Disk.sync(pathOf(index));
+        Disk.sync(folder);
     }
 
     /** Deletes those before an index that are not wanted. */

@@ -114,7 +114,7 @@ final class LedgerMachine implements ReplicatedMachine {
 
     @Override
     public void apply(long index, Bytes entry) {
-        loop.await(() -> {
+        loop.awaitOnEitherThread(() -> {
             state().apply(entry);
             poll();
             if (snapshots.isDueAfter(entry.length(), state().timeS(), replica.hasMemberBehind())) {

@@ -10,6 +10,9 @@ import java.util.function.DoubleSupplier;
 final class SnapshotSchedule {
     private static final long LEAST_BYTES = 16L << 20;
     private static final long MOST_BYTES = 512L << 20;
+    /** Even the smallest entry takes as long to replay as this many bytes of rows. A sharded ledger's root has only those. */
+    private static final int LEAST_ENTRY_BYTES = 16 << 10;
+
     private static final long MOST_S = 600;
 
     private final Settings settings;
@@ -32,7 +35,7 @@ final class SnapshotSchedule {
     }
 
     boolean isDueAfter(int entryBytes, long timeS, boolean memberBehind) {
-        logBytes += entryBytes;
+        logBytes += Math.max(entryBytes, LEAST_ENTRY_BYTES);
         boolean wanted = logBytes > wantedBytes || timeS - lastAtS > MOST_S;
         boolean due = logBytes > MOST_BYTES || (wanted && !memberBehind);
         // Writing holds the ledger's thread, so it waits for the second after windows close.

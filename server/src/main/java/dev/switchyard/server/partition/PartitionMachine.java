@@ -40,6 +40,7 @@ final class PartitionMachine implements ReplicatedMachine {
     private final Partitions.Shared node;
     private final Consumer<PartitionMachine> onClose;
     private @Nullable Open open;
+    private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
     private volatile @Nullable Leadership leadership;
     private volatile long identities;
     private volatile long identityBytes;
@@ -135,14 +136,20 @@ final class PartitionMachine implements ReplicatedMachine {
         if (bookmark != null
                 && current.state.timeS() - current.state.oldestS()
                         > 3 * node.settings().flushS()) {
-            soon(node.settings().flushS() * 1000 / 5, () -> {
-                Set<Long> wanted = current.state.checkpointIndexes();
-                // A replay passes many in a moment, and keeps few of them.
-                if (current.equals(open)
-                        && wanted.contains(bookmark.checkpoint().index())) {
-                    replica.bookmark(bookmark.checkpoint().index(), bookmark.encode(), wanted);
-                }
-            });
+            soon(node.settings().flushS() * 1000 / 5, () -> store(current, bookmark));
+        }
+    }
+
+    /** A start can use a bookmark only with its identities, so those are synced too, as often as the disk keeps up. */
+    private void store(Open current, Bookmark bookmark) {
+        long index = bookmark.checkpoint().index();
+        Set<Long> wanted = current.state.checkpointIndexes();
+        // A replay passes many in a moment, and keeps few of them.
+        if (current.equals(open) && wanted.contains(index)) {
+            replica.bookmark(index, bookmark.encode(), wanted);
+            if (synced.isDone()) {
+                synced = current.identities.sync(index, node.syncer());
+            }
         }
     }
 

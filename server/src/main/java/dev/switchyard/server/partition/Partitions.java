@@ -56,6 +56,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             CommitSender sender,
             Executor readers,
             Executor background,
+            Executor syncer,
             AtomicInteger leading,
             WarmUp warmUp) {
         Cadence cadence(int partition) {
@@ -74,6 +75,9 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     private final List<Loop> loops;
     private final ExecutorService readers = Pools.start("log-reader");
     private final ExecutorService background = Pools.start("identities");
+    /** One thread, so that the logs' own syncs never queue behind many. */
+    private final ExecutorService syncer = Pools.start("bookmarks", 1, Thread.NORM_PRIORITY);
+
     private final Map<Integer, PartitionMachine> machines = new ConcurrentHashMap<>();
     private final AtomicInteger opened = new AtomicInteger();
     private final AtomicLong heldBytes = new AtomicLong();
@@ -104,6 +108,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 sender,
                 readers,
                 background,
+                syncer,
                 new AtomicInteger(),
                 warmUp);
         loops = IntStream.range(0, Math.min(MAX_LOOPS, CORES))
@@ -200,5 +205,6 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         loops.forEach(Loop::close);
         readers.shutdownNow();
         background.shutdownNow();
+        syncer.shutdownNow();
     }
 }

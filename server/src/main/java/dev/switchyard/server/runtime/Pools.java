@@ -19,7 +19,7 @@ public final class Pools {
     }
 
     /** Starts them all now, since on Linux a thread can never outrank the one that started it. */
-    static ExecutorService start(String name, int threads, int priority) {
+    public static ExecutorService start(String name, int threads, int priority) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threads,
                 threads,

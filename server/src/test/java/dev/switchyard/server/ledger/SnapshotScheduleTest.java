@@ -17,7 +17,8 @@ class SnapshotScheduleTest {
         "100, 0, 1024, false, 63",
         "4000, 0, 1024, false, 513",
         "1, 0, 1024, true, 513",
-        "1, 0, 1, false, 603"
+        "1, 0, 1, false, 513",
+        "1, 1, 1, false, 603"
     })
     void aSnapshotWaitsForEnoughLogAndForFollowers(
             long stateMib, double lot, int kibASecond, boolean followerBehind, long dueS) {

@@ -36,6 +36,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final TagIndex index;
     private final SegmentWriter writer;
     private final AtomicLong checkedUntilSequence = new AtomicLong();
+    private long syncedUntilSequence;
     private long forgottenThrough;
     private long closedThrough;
     /** Stays behind {@link #closedThrough} across empty generations, which have no file. */
@@ -55,6 +56,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         closedThrough = recovered.coveredThrough();
         openAfterIndex = closedThrough;
         checkedUntilSequence.set(live.nextSequence());
+        syncedUntilSequence = live.nextSequence();
     }
 
     /**
@@ -194,6 +196,17 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             segment.linkInto(flatFolder);
         }
         new Extent(Math.min(forgottenThrough, logIndex), segments.size()).write(flatFolder);
+    }
+
+    /**
+     * Forces to the disk the files of this run, up to this index, that no earlier call has. It spares a replay after a
+     * power cut; the log can rebuild them if it fails.
+     */
+    public CompletableFuture<Void> sync(long logIndex, Executor syncer) {
+        List<Segment> oldest = live.through(logIndex);
+        int from = (int) Math.min(oldest.size(), Math.max(0, syncedUntilSequence - live.firstSequence()));
+        syncedUntilSequence = Math.max(syncedUntilSequence, live.firstSequence() + oldest.size());
+        return CompletableFuture.runAsync(() -> writer.sync(oldest.subList(from, oldest.size())), syncer);
     }
 
     /**

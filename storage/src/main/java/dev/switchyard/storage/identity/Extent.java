@@ -35,13 +35,9 @@ record Extent(long forgottenThrough, long segments) {
 
     /** In place: it needs no new space on a full disk, and ext4 flushes a file that is truncated or renamed over. */
     void write(Path folder) throws IOException {
-        write(folder, StandardOpenOption.WRITE);
-    }
-
-    void write(Path folder, StandardOpenOption how) throws IOException {
         ByteBuffer out = ByteBuffer.allocate(BYTES).order(ByteOrder.LITTLE_ENDIAN);
         out.putInt(FORMAT).putLong(forgottenThrough).putLong(segments);
         out.putInt(SegmentFormat.checksum(out.array(), 0, out.position()));
-        Files.write(folder.resolve(FILE_NAME), out.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE, how);
+        Files.write(folder.resolve(FILE_NAME), out.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 }

@@ -72,7 +72,7 @@ final class Segment {
         return new Segment(Files.createLink(folder.resolve(header.fileName()), file), header, positions, null);
     }
 
-    /** No fsync: the log can rebuild a torn file, and whoever makes a snapshot durable syncs the files in it. */
+    /** No fsync: the log can rebuild a torn file. Files are synced later, for a bookmark or a snapshot. */
     void write() throws IOException {
         byte[] unwritten = image;
         if (unwritten != null && !forgotten) {

@@ -2,7 +2,9 @@ package dev.switchyard.storage.identity;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
@@ -55,6 +57,30 @@ final class SegmentWriter implements AutoCloseable {
         schedule();
     }
 
+    /** Holds no lock while it waits for the disk, since the store's own thread may need to flush. */
+    void sync(List<Segment> segments) {
+        if (segments.isEmpty()) {
+            return;
+        }
+        try {
+            flush();
+            for (Segment segment : segments) {
+                force(segment.file());
+            }
+            force(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void force(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        } catch (NoSuchFileException forgotten) {
+            // No start will ask for it.
+        }
+    }
+
     long unwrittenBytes() {
         return unwrittenEntries.get() * SegmentFormat.ENTRY_BYTES;
     }
@@ -86,6 +112,7 @@ final class SegmentWriter implements AutoCloseable {
         }
         for (Expired expired = toDelete.peek(); expired != null; expired = toDelete.peek()) {
             new Extent(expired.throughIndex(), 0).write(folder);
+            force(folder.resolve(Extent.FILE_NAME));
             for (Segment segment : expired.segments()) {
                 Files.deleteIfExists(segment.file());
             }

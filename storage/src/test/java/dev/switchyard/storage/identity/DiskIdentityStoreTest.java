@@ -16,6 +16,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +66,45 @@ class DiskIdentityStoreTest {
         } finally {
             background.shutdown();
         }
+    }
+
+    @Test
+    void theNoteOfWhatHasExpiredIsSyncedOrAPowerCutWouldLeaveAGap() throws IOException {
+        try (DiskIdentityStore store = open(null, -1)) {
+            assertThat(syncedDuring(() -> fill(store, 3, 10, 5))).isEmpty();
+            assertThat(syncedDuring(() -> store.forget(100)))
+                    .containsExactly(root.resolve("cache").resolve(Extent.FILE_NAME));
+        }
+    }
+
+    @Test
+    void aSyncWritesAndForcesEachClosedFileOnce() throws IOException {
+        Path cache = root.resolve("cache");
+        try (DiskIdentityStore store = DiskIdentityStore.open(cache, null, -1, never -> {})) {
+            long first = fill(store, 2, 10, 100);
+            long last = fill(store, 1, 10, 100);
+            List<Path> early =
+                    syncedDuring(() -> store.sync(first, Runnable::run).join());
+            List<Path> late = syncedDuring(() -> store.sync(last, Runnable::run).join());
+
+            List<Path> files = Folders.list(cache, Segment.FILE_PREFIX);
+            assertThat(early).containsExactly(files.get(0), files.get(1), cache);
+            assertThat(late).containsExactly(files.get(2), cache);
+        }
+    }
+
+    private List<Path> syncedDuring(Runnable work) throws IOException {
+        Path dump = root.resolve("forces.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            work.run();
+            recording.dump(dump);
+        }
+        return RecordingFile.readAllEvents(dump).stream()
+                .map(event -> Path.of(event.getString("path")))
+                .filter(path -> path.startsWith(root))
+                .toList();
     }
 
     @Test
