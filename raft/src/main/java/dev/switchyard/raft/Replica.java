@@ -47,6 +47,9 @@ public interface Replica {
      */
     CompletableFuture<Void> bookmark(long index, Bytes state, Set<Long> wanted);
 
+    /** Makes a bookmark outlast a power cut. It blocks. */
+    void syncBookmark(long index) throws IOException;
+
     /**
      * Completes once a majority has shown that this replica still led after the call, and it has applied all that was
      * committed before the call. Its state is then a linearizable answer.

@@ -77,6 +77,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public void syncBookmark(long index) throws IOException {
+        replica.running().stored().bookmarks().sync(index);
+    }
+
+    @Override
     public synchronized CompletableFuture<Void> moveTo(List<String> nodes) {
         Set<String> target = Set.copyOf(nodes);
         if (target.size() != 3 || nodes.size() != 3) {

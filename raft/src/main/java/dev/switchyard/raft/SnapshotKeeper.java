@@ -79,9 +79,6 @@ final class SnapshotKeeper {
                 archiveBefore(engine, index);
             }
         });
-        if (replica.runs(engine)) {
-            engine.stored().bookmarks().sync(index);
-        }
     }
 
     private static void archiveBefore(Engine engine, long index) throws IOException {

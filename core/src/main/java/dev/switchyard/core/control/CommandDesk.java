@@ -1,6 +1,7 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.Log;
+import dev.switchyard.core.worker.Build;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Sees each command through the log, and answers it from the result of applying it. */
 final class CommandDesk {
     private static final int MAX_OPEN = 256;
-    private static final long WORKERS_LIMIT_MS = 15_000;
+    /** By then no node that is in touch still runs the build from before a patch. */
+    private static final long WORKERS_LIMIT_MS = Build.HANDOVER_MS + 5_000;
 
     private final ControlState state;
     private final Census census;

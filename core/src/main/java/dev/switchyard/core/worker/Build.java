@@ -9,4 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param id names it in the audit trail; it changes with each patch, and is unique in the cluster
  * @param jarSha256 null for the stock job
  */
-public record Build(String id, @Nullable String jarSha256, Map<String, String> settings) {}
+public record Build(String id, @Nullable String jarSha256, Map<String, String> settings) {
+    /** For how long at most a node lets a build compute after it has learned of a patch. */
+    public static final long HANDOVER_MS = 25_000;
+}

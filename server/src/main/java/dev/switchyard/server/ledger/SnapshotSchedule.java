@@ -18,6 +18,7 @@ final class SnapshotSchedule {
     private final Settings settings;
     private final DoubleSupplier lots;
     private long logBytes;
+    private long replayBytes;
     private long lastAtS;
     private long wantedBytes;
 
@@ -30,13 +31,15 @@ final class SnapshotSchedule {
     /** After a snapshot is written or loaded. Its size leaves out sealed history, which is only linked. */
     void restart(long timeS, long stateBytes) {
         logBytes = 0;
+        replayBytes = 0;
         lastAtS = timeS;
         wantedBytes = (long) (Math.max(LEAST_BYTES, stateBytes) * (1 + lots.getAsDouble()) / 2);
     }
 
     boolean isDueAfter(int entryBytes, long timeS, boolean memberBehind) {
-        logBytes += Math.max(entryBytes, LEAST_ENTRY_BYTES);
-        boolean wanted = logBytes > wantedBytes || timeS - lastAtS > MOST_S;
+        logBytes += entryBytes;
+        replayBytes += Math.max(entryBytes, LEAST_ENTRY_BYTES);
+        boolean wanted = replayBytes > wantedBytes || timeS - lastAtS > MOST_S;
         boolean due = logBytes > MOST_BYTES || (wanted && !memberBehind);
         // Writing holds the ledger's thread, so it waits for the second after windows close.
         boolean justAfterClose =

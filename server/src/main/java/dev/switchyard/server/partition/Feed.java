@@ -12,7 +12,6 @@ import dev.switchyard.server.worker.RunListener;
 import dev.switchyard.server.worker.WorkerProcess;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +35,9 @@ final class Feed implements RunListener {
 
         void committed(Commit chunk);
 
+        /** The worker has got to where the feed first met the end of the log. */
+        default void replayed() {}
+
         /** The run is over and closed. The event is given if it was to blame. */
         void failed(WorkerReport.@Nullable Stuck stuck);
     }
@@ -43,7 +45,6 @@ final class Feed implements RunListener {
     private final Source source;
     private final WorkerProcess worker;
     private final Task task;
-    private final CompletableFuture<Void> replayed = new CompletableFuture<>();
     private Sink sink;
     private long fedIndex;
     private long uncreditedBytes;
@@ -62,11 +63,6 @@ final class Feed implements RunListener {
         fedIndex = from.index();
         worker.open(task, from, this);
         catchUp();
-    }
-
-    /** Completes on the loop once the worker has got to where the feed first met the end of the log, or the run is over. */
-    CompletableFuture<Void> replayed() {
-        return replayed;
     }
 
     void redirect(Sink other) {
@@ -139,7 +135,7 @@ final class Feed implements RunListener {
 
     @Override
     public void reachedMark() {
-        whileOpen(() -> replayed.complete(null));
+        whileOpen(() -> sink.replayed());
     }
 
     @Override
@@ -162,7 +158,6 @@ final class Feed implements RunListener {
         if (!closed) {
             closed = true;
             worker.close(task.attempt());
-            replayed.complete(null);
         }
     }
 }

@@ -21,11 +21,9 @@ final class Handover implements Feed.Sink {
         finishedS = cursorS;
     }
 
-    /** Ends the old run before the new one offers a tick that both are at, since their chunks would spoil each other. */
-    void yieldTo(Commit chunk) {
-        if (chunk.toS() > finishedS) {
-            end();
-        }
+    /** Then it must end before the chunk is offered, since two runs' chunks of one tick spoil each other. */
+    boolean isOvertakenBy(Commit chunk) {
+        return chunk.toS() > finishedS;
     }
 
     void applied(long previousIndex, long index, Bytes entry) {

@@ -54,6 +54,7 @@ final class LaneFeeder implements Feed.Sink {
                                 chunk.attempt() == running.attempt() && chunk.last() && chunk.toS() > cursorS)) {
             // The ledger did not take it, so it will take none that follows.
             running.close();
+            endHandover();
             feed = null;
             retryAtMs = Loop.nowMs() + REJECTED_RETRY_MS;
         }
@@ -83,9 +84,9 @@ final class LaneFeeder implements Feed.Sink {
                             null),
                     this);
             if (old != null) {
+                endHandover();
                 handover = new Handover(old, ledgerS, sender);
                 old.redirect(handover);
-                feed.replayed().thenRun(handover::end);
             }
             feed.start(from);
         }
@@ -101,14 +102,26 @@ final class LaneFeeder implements Feed.Sink {
     }
 
     @Override
+    public void replayed() {
+        endHandover();
+    }
+
+    private void endHandover() {
+        if (handover != null) {
+            handover.end();
+            handover = null;
+        }
+    }
+
+    @Override
     public boolean hasRoom() {
         return sender.hasRoom();
     }
 
     @Override
     public void committed(Commit chunk) {
-        if (handover != null) {
-            handover.yieldTo(chunk);
+        if (handover != null && handover.isOvertakenBy(chunk)) {
+            endHandover();
         }
         sender.offer(chunk);
         computedS = chunk.toS();
@@ -120,6 +133,7 @@ final class LaneFeeder implements Feed.Sink {
     @Override
     public void failed(WorkerReport.@Nullable Stuck stuck) {
         feed = null;
+        endHandover();
         if (stuck != null) {
             if (stuckAfterS < 0) {
                 LOG.warn("{} is stuck in partition {}: {}", lane, partition, Json.MAPPER.valueToTree(stuck));
@@ -141,6 +155,7 @@ final class LaneFeeder implements Feed.Sink {
         if (feed != null) {
             feed.close();
         }
+        endHandover();
         clearStuck();
     }
 }

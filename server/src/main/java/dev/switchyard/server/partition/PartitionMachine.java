@@ -23,9 +23,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one replica of a partition on one of the node's loops. */
 final class PartitionMachine implements ReplicatedMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionMachine.class);
     private static final String CHECKPOINT_FILE = "checkpoint";
 
     /** How much log is kept past its retention for a replica that is away: enough to outlast a restart. */
@@ -72,7 +75,7 @@ final class PartitionMachine implements ReplicatedMachine {
         Checkpoint from = snapshot == null
                 ? Checkpoint.START
                 : Checkpoint.decode(Bytes.of(Files.readAllBytes(snapshot.resolve(CHECKPOINT_FILE))));
-        DiskIdentityStore store = DiskIdentityStore.open(folder, snapshot, index, node.background());
+        DiskIdentityStore store = DiskIdentityStore.open(folder, snapshot, index, node.background(), node.syncer());
         loop.await(() -> open = new Open(new PartitionState(node.settings(), node.key(), store, from), store, from));
     }
 
@@ -146,10 +149,18 @@ final class PartitionMachine implements ReplicatedMachine {
         Set<Long> wanted = current.state.checkpointIndexes();
         // A replay passes many in a moment, and keeps few of them.
         if (current.equals(open) && wanted.contains(index)) {
-            replica.bookmark(index, bookmark.encode(), wanted);
+            CompletableFuture<Void> written = replica.bookmark(index, bookmark.encode(), wanted);
             if (synced.isDone()) {
-                synced = current.identities.sync(index, node.syncer());
+                synced = current.identities.sync(index).runAfterBothAsync(written, () -> sync(index), node.syncer());
             }
+        }
+    }
+
+    private void sync(long bookmarkIndex) {
+        try {
+            replica.syncBookmark(bookmarkIndex);
+        } catch (IOException e) {
+            LOG.debug("Could not sync a bookmark of partition {}", partition, e);
         }
     }
 

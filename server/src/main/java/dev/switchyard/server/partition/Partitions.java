@@ -76,7 +76,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     private final ExecutorService readers = Pools.start("log-reader");
     private final ExecutorService background = Pools.start("identities");
     /** One thread, so that the logs' own syncs never queue behind many. */
-    private final ExecutorService syncer = Pools.start("bookmarks", 1, Thread.NORM_PRIORITY);
+    private final ExecutorService syncer = Pools.start("syncer", 1, Thread.NORM_PRIORITY);
 
     private final Map<Integer, PartitionMachine> machines = new ConcurrentHashMap<>();
     private final AtomicInteger opened = new AtomicInteger();

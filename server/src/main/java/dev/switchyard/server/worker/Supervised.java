@@ -22,7 +22,6 @@ final class Supervised {
     private static final Logger LOG = LoggerFactory.getLogger(Supervised.class);
     private static final int SILENT_LOOKS = 15 * Workers.LOOKS_PER_SECOND;
     private static final int LOADING_LOOKS = 60 * Workers.LOOKS_PER_SECOND;
-    private static final int HANDOVER_LOOKS = 10 * Workers.LOOKS_PER_SECOND;
     private static final long MAX_PAUSE_MS = 10_000;
     private static final long STUCK_PAUSE_MS = 5_000;
 
@@ -42,7 +41,7 @@ final class Supervised {
     private volatile @Nullable WorkerProcess predecessor;
 
     private volatile boolean hasLoaded;
-    private int handoverLooks;
+    private long handoverEndsMs;
 
     private volatile @Nullable String loadError;
     private final AtomicInteger crashes = new AtomicInteger();
@@ -56,10 +55,11 @@ final class Supervised {
     }
 
     /**
-     * Stops the lane's earlier build when this one has taken over its runs, or failed to load. One that is stuck stops at
+     * Stops the lane's earlier build when this one has taken over its runs, failed to load or run out of time. One that is stuck stops at
      * once, and so does a shadow, whose totals would count against the new build.
      */
-    void succeed(Supervised earlier) {
+    void succeed(Supervised earlier, long nowMs) {
+        handoverEndsMs = nowMs + Build.HANDOVER_MS;
         earlier.stopPredecessor();
         predecessor = earlier.stuck.isEmpty() && !lane.shadow() ? earlier.loaded() : null;
         if (predecessor == null) {
@@ -83,7 +83,7 @@ final class Supervised {
 
     void look(long nowMs) {
         WorkerProcess old = predecessor;
-        if (old != null && hasLoaded && (old.isIdle() || ++handoverLooks > HANDOVER_LOOKS)) {
+        if (old != null && ((hasLoaded && old.isIdle()) || nowMs >= handoverEndsMs)) {
             stopPredecessor();
         }
         WorkerProcess running = process;

@@ -86,7 +86,7 @@ public final class Workers implements AutoCloseable {
                 supervised.stop();
             } else if (!build.equals(supervised.build)) {
                 Supervised patched = new Supervised(lane, build, settings, link, onReady);
-                patched.succeed(supervised);
+                patched.succeed(supervised, nowMs);
                 lanes.put(lane, patched);
             }
         });

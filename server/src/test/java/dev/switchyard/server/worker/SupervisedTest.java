@@ -24,7 +24,7 @@ class SupervisedTest {
             ready.acquire();
             WorkerProcess oldProcess = old.ready();
 
-            patched.succeed(old);
+            patched.succeed(old, 0);
             assertThat(patched.ready()).isNotNull().isSameAs(oldProcess);
             assertThat(patched.report().ready()).isFalse();
 
@@ -39,6 +39,23 @@ class SupervisedTest {
             while (old.ready() != null) {
                 Thread.sleep(5);
             }
+        } finally {
+            old.stop();
+            patched.stop();
+        }
+    }
+
+    @Test
+    void theOldWorkerIsStoppedBeforeControlGivesUpWaitingForTheNewOne() throws InterruptedException {
+        Supervised old = stock("old");
+        Supervised patched = stock("patched");
+        try {
+            old.look(0);
+            ready.acquire();
+            WorkerProcess oldProcess = old.ready();
+            patched.succeed(old, 0);
+            patched.look(Build.HANDOVER_MS);
+            assertThat(patched.ready()).isNotSameAs(oldProcess);
         } finally {
             old.stop();
             patched.stop();

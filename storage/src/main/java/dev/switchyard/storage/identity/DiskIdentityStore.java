@@ -29,6 +29,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final Path folder;
     private final @Nullable Path snapshot;
     private final Executor background;
+    private final Executor syncer;
     private final long run = ThreadLocalRandom.current().nextLong();
     private final LiveSegments live = new LiveSegments();
     private final OpenSegment open = new OpenSegment();
@@ -36,7 +37,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final TagIndex index;
     private final SegmentWriter writer;
     private final AtomicLong checkedUntilSequence = new AtomicLong();
-    private long syncedUntilSequence;
+    private volatile long syncedUntilSequence;
     private long forgottenThrough;
     private long closedThrough;
     /** Stays behind {@link #closedThrough} across empty generations, which have no file. */
@@ -45,13 +46,15 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private long openOffset;
     private boolean closed;
 
-    private DiskIdentityStore(Path folder, @Nullable Path snapshot, Recovered recovered, Executor background) {
+    private DiskIdentityStore(
+            Path folder, @Nullable Path snapshot, Recovered recovered, Executor background, Executor syncer) {
         this.snapshot = snapshot;
         this.folder = folder;
         this.background = background;
+        this.syncer = syncer;
         recovered.segments().forEach(live::add);
         index = new TagIndex(live, background);
-        writer = new SegmentWriter(folder, background);
+        writer = new SegmentWriter(folder, background, syncer);
         forgottenThrough = recovered.forgottenThrough();
         closedThrough = recovered.coveredThrough();
         openAfterIndex = closedThrough;
@@ -65,13 +68,16 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
      *
      * @param snapshot a folder on the same file system that {@link #snapshotTo} filled, or null with index -1
      * @param background writes files and rebuilds the index, which can take seconds: give it several threads
+     * @param syncer waits for the disk, one task at a time
      * @throws IOException also if the snapshot's identities are incomplete
      */
-    public static DiskIdentityStore open(Path folder, @Nullable Path snapshot, long snapshotIndex, Executor background)
+    public static DiskIdentityStore open(
+            Path folder, @Nullable Path snapshot, long snapshotIndex, Executor background, Executor syncer)
             throws IOException {
         Files.createDirectories(folder);
         try {
-            return new DiskIdentityStore(folder, snapshot, Recovered.from(folder, snapshot, snapshotIndex), background);
+            return new DiskIdentityStore(
+                    folder, snapshot, Recovered.from(folder, snapshot, snapshotIndex), background, syncer);
         } catch (DamagedFileException e) {
             throw new IOException("the snapshot " + snapshot + " is damaged: " + e.getMessage(), e);
         }
@@ -202,11 +208,16 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
      * Forces to the disk the files of this run, up to this index, that no earlier call has. It spares a replay after a
      * power cut; the log can rebuild them if it fails.
      */
-    public CompletableFuture<Void> sync(long logIndex, Executor syncer) {
+    public CompletableFuture<Void> sync(long logIndex) {
         List<Segment> oldest = live.through(logIndex);
         int from = (int) Math.min(oldest.size(), Math.max(0, syncedUntilSequence - live.firstSequence()));
-        syncedUntilSequence = Math.max(syncedUntilSequence, live.firstSequence() + oldest.size());
-        return CompletableFuture.runAsync(() -> writer.sync(oldest.subList(from, oldest.size())), syncer);
+        long until = live.firstSequence() + oldest.size();
+        return CompletableFuture.runAsync(
+                () -> {
+                    writer.sync(oldest.subList(from, oldest.size()));
+                    syncedUntilSequence = until;
+                },
+                syncer);
     }
 
     /**

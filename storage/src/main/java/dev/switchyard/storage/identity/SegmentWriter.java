@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,16 +26,22 @@ final class SegmentWriter implements AutoCloseable {
 
     private final Path folder;
     private final Executor background;
+    private final Executor syncer;
     private final Queue<Segment> toWrite = new ConcurrentLinkedQueue<>();
     private final Queue<Expired> toDelete = new ConcurrentLinkedQueue<>();
     private final AtomicLong unwrittenEntries = new AtomicLong();
     private final AtomicBoolean scheduled = new AtomicBoolean();
+    /** Expired files that wait until the note of their expiry is on the disk. */
+    private final List<Segment> noted = new ArrayList<>();
+
+    private boolean deleting;
     private boolean failing;
     private boolean closed;
 
-    SegmentWriter(Path folder, Executor background) {
+    SegmentWriter(Path folder, Executor background, Executor syncer) {
         this.folder = folder;
         this.background = background;
+        this.syncer = syncer;
     }
 
     /** Past the limit it waits for the disk, and throws if the disk refuses. */
@@ -112,15 +119,39 @@ final class SegmentWriter implements AutoCloseable {
         }
         for (Expired expired = toDelete.peek(); expired != null; expired = toDelete.peek()) {
             new Extent(expired.throughIndex(), 0).write(folder);
-            force(folder.resolve(Extent.FILE_NAME));
-            for (Segment segment : expired.segments()) {
-                Files.deleteIfExists(segment.file());
-            }
-            toDelete.remove();
+            noted.addAll(toDelete.remove().segments());
+        }
+        if (!noted.isEmpty() && !deleting) {
+            deleting = true;
+            syncer.execute(this::deleteNoted);
         }
         for (Segment segment = toWrite.peek(); segment != null; segment = toWrite.peek()) {
             segment.write();
             unwrittenEntries.addAndGet(-toWrite.remove().count());
+        }
+    }
+
+    private void deleteNoted() {
+        List<Segment> due;
+        synchronized (this) {
+            deleting = false;
+            due = List.copyOf(noted);
+        }
+        try {
+            force(folder.resolve(Extent.FILE_NAME));
+            deleteFiles(due);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete expired identities in {} yet: {}", folder, e.toString());
+        }
+    }
+
+    /** Once it is closed, the next store on this folder deletes them. */
+    private synchronized void deleteFiles(List<Segment> due) throws IOException {
+        if (!closed) {
+            for (Segment segment : due) {
+                Files.deleteIfExists(segment.file());
+            }
+            noted.subList(0, due.size()).clear();
         }
     }
 

@@ -53,7 +53,8 @@ class DiskIdentityStoreTest {
                     fill(store, 100, 1, 99);
                 }
                 long last;
-                try (DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, background)) {
+                try (DiskIdentityStore store =
+                        DiskIdentityStore.open(root.resolve("cache"), null, -1, background, background)) {
                     last = fill(store, 1, 1, 99);
                     for (long served = 101L * (round + 1); served < 101L * (round + 1) + 90; served++) {
                         store.forget(served);
@@ -80,12 +81,11 @@ class DiskIdentityStoreTest {
     @Test
     void aSyncWritesAndForcesEachClosedFileOnce() throws IOException {
         Path cache = root.resolve("cache");
-        try (DiskIdentityStore store = DiskIdentityStore.open(cache, null, -1, never -> {})) {
+        try (DiskIdentityStore store = DiskIdentityStore.open(cache, null, -1, never -> {}, Runnable::run)) {
             long first = fill(store, 2, 10, 100);
             long last = fill(store, 1, 10, 100);
-            List<Path> early =
-                    syncedDuring(() -> store.sync(first, Runnable::run).join());
-            List<Path> late = syncedDuring(() -> store.sync(last, Runnable::run).join());
+            List<Path> early = syncedDuring(() -> store.sync(first).join());
+            List<Path> late = syncedDuring(() -> store.sync(last).join());
 
             List<Path> files = Folders.list(cache, Segment.FILE_PREFIX);
             assertThat(early).containsExactly(files.get(0), files.get(1), cache);
@@ -127,7 +127,8 @@ class DiskIdentityStoreTest {
         try (DiskIdentityStore store = open(null, -1)) {
             fill(store, 30, 100, 20);
         }
-        try (DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, Runnable::run)) {
+        try (DiskIdentityStore store =
+                DiskIdentityStore.open(root.resolve("cache"), null, -1, Runnable::run, Runnable::run)) {
             fill(store, 5, 100, 20);
             assertThat(store.isLoaded()).isFalse();
             assertThatThrownBy(() -> model.check(store)).hasMessageContaining("not loaded");
@@ -166,7 +167,7 @@ class DiskIdentityStoreTest {
     }
 
     private DiskIdentityStore closeWhileItLoads() throws IOException {
-        DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, Runnable::run);
+        DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, Runnable::run, Runnable::run);
         AtomicInteger steps = new AtomicInteger();
         store.load(step -> {
             if (steps.incrementAndGet() == 2) {
@@ -313,7 +314,8 @@ class DiskIdentityStoreTest {
     }
 
     private DiskIdentityStore open(@Nullable Path snapshot, long index) throws IOException {
-        DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), snapshot, index, Runnable::run);
+        DiskIdentityStore store =
+                DiskIdentityStore.open(root.resolve("cache"), snapshot, index, Runnable::run, Runnable::run);
         store.load(Runnable::run);
         return store;
     }

@@ -59,7 +59,8 @@ class IdentityModelTest {
     }
 
     private DiskIdentityStore open(int replica) throws IOException {
-        return DiskIdentityStore.open(root.resolve("replica" + replica), snapshot, snapshotIndex, background::add);
+        return DiskIdentityStore.open(
+                root.resolve("replica" + replica), snapshot, snapshotIndex, background::add, background::add);
     }
 
     /** As a node does: it replays, then loads, and starts again if that finds damage. */
