@@ -64,14 +64,15 @@ class JavaClientTest {
     }
 
     @Test
-    void acksOutrankCompilersBulkReadsAndWorkersOnABusyCore() throws IOException {
+    void acksAndJobsOutrankCompilersAndBulkReadsOnABusyCore() throws IOException {
         assumeThat(niceValues(ProcessHandle.current()).values()).containsOnly(0);
         long pid = CLUSTER.local().pid(CLUSTER.local().names().get(0)).orElseThrow();
         ProcessHandle node = ProcessHandle.of(pid).orElseThrow();
         assertThat(niceValues(node))
                 .containsAllEntriesOf(Map.of("partitions", 0, "network", 0, "ledger", 0, "reads", 0, "VM Thread", 0))
                 .containsAllEntriesOf(Map.of("C1 CompilerThre", 4, "bulk-reads", 8));
-        assertThat(niceValues(node.children().findAny().orElseThrow())).containsEntry("job", 6);
+        assertThat(niceValues(node.children().findAny().orElseThrow()))
+                .containsAllEntriesOf(Map.of("job", 0, "VM Thread", 0, "C1 CompilerThre", 6));
     }
 
     /** The highest of each kind of thread. */

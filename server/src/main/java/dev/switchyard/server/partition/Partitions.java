@@ -36,7 +36,11 @@ import java.util.stream.IntStream;
 /** The partition replicas on one node, and the threads that they share. */
 public final class Partitions implements PartitionIngress, AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final int MAX_LOOPS = 16;
+    /**
+     * The kernel shares a busy core by thread. With a single loop, a new leader's backlog would get one share, and wait
+     * behind every other replica's entries.
+     */
+    private static final int LOOPS = Math.max(8, Math.min(16, CORES));
     /** An entry costs as much as a few thousand events, so a node's leaders share a budget of entries a second. */
     private static final long ENTRIES_PER_S = Long.getLong("switchyard.entriesPerSecond", Math.min(200, 20L * CORES));
 
@@ -111,9 +115,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 syncer,
                 new AtomicInteger(),
                 warmUp);
-        loops = IntStream.range(0, Math.min(MAX_LOOPS, CORES))
-                .mapToObj(i -> new Loop("partitions"))
-                .toList();
+        loops = IntStream.range(0, LOOPS).mapToObj(i -> new Loop("partitions")).toList();
     }
 
     public ReplicatedMachine machine(int partition, Replica replica) {

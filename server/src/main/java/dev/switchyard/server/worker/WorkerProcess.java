@@ -48,16 +48,17 @@ public final class WorkerProcess implements AutoCloseable {
 
     public WorkerProcess(String name, Settings settings, Build build, @Nullable Path jar) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
-                        // On a busy core, each of its threads gets a quarter of the share of one that acks wait for.
-                        "nice",
-                        "-n",
-                        "6",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx" + HEAP,
                         "-Xms64m",
                         "-XX:+UseSerialGC",
                         "-XX:+UseTransparentHugePages",
                         "-XX:-UsePerfData",
+                        // Windows wait for the job, so on a busy core only its compilers give way to acks.
+                        "-XX:ThreadPriorityPolicy=1",
+                        "-XX:CompilerThreadPriority=6",
+                        "-XX:JavaPriority9_To_OSPriority=0",
+                        "-XX:-PrintWarnings",
                         // The JVM's own messages would land in the pipe.
                         "-XX:+DisplayVMOutputToStderr",
                         "-Xlog:disable",
