@@ -67,13 +67,32 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
             List<Report> reports = awaitSignOfLife(request.getServerRequest());
             waitWhile(() -> reports.stream().anyMatch(this::yieldsTo));
         }
+        RequestVoteReplyProto reply = askForVote(request);
+        while (mayRelent(request, reply, replica.running().inbound().silentMs())) {
+            awaitBriefly(new CompletableFuture<>());
+            reply = askForVote(request);
+        }
         // A removed replica ends through its tombstone, not on one peer's word. And Ratis would discard the vote of an
         // empty log, which the gate has made safe, and which the only replica with data may need.
-        Bytes reply = ask(request.getServerRequest(), Peers.VOTE, Wire.encode(request));
-        return Wire.decode(RequestVoteReplyProto.parser(), reply).toBuilder()
-                .setShouldShutdown(false)
-                .clearLastEntry()
-                .build();
+        return reply.toBuilder().setShouldShutdown(false).clearLastEntry().build();
+    }
+
+    private RequestVoteReplyProto askForVote(RequestVoteRequestProto request) throws IOException {
+        return Wire.decode(
+                RequestVoteReplyProto.parser(), ask(request.getServerRequest(), Peers.VOTE, Wire.encode(request)));
+    }
+
+    /**
+     * A follower that heard the lost leader a moment later refuses at first, and then leaves the election to this
+     * candidate. Ratis would not ask it again for a whole round.
+     */
+    static boolean mayRelent(RequestVoteRequestProto request, RequestVoteReplyProto reply, long silentMs) {
+        return request.getPreVote()
+                && !reply.getServerReply().getSuccess()
+                && reply.getTerm() == request.getCandidateTerm()
+                && TermIndex.valueOf(reply.getLastEntry()).compareTo(TermIndex.valueOf(request.getCandidateLastEntry()))
+                        <= 0
+                && silentMs < RatisSettings.RIVAL_PATIENCE_MS;
     }
 
     /**

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -76,6 +79,35 @@ class ElectionsTest {
     void nobodyWaitsForATombstone() {
         assertThat(groupsWhereFirst(Follower.READY.on("a").asTombstone(), Follower.LOADING.on("b")))
                 .isEmpty();
+    }
+
+    @Test
+    void aRefusedPreVoteIsAskedAgainOnlyWhileThePeerMayRelentAndWouldYield() {
+        var request = RequestVoteRequestProto.newBuilder()
+                .setPreVote(true)
+                .setCandidateTerm(3)
+                .setCandidateLastEntry(LAST.toTermIndex().toProto())
+                .build();
+        assertThat(Elections.mayRelent(request, reply(false, 3, LAST), 1_000)).isTrue();
+        assertThat(Elections.mayRelent(request, reply(false, 3, new Position(3, 69)), 1_000))
+                .isTrue();
+
+        assertThat(Elections.mayRelent(request, reply(true, 3, LAST), 1_000)).isFalse();
+        assertThat(Elections.mayRelent(request, reply(false, 4, LAST), 1_000)).isFalse();
+        assertThat(Elections.mayRelent(request, reply(false, 3, new Position(3, 71)), 1_000))
+                .isFalse();
+        assertThat(Elections.mayRelent(request, reply(false, 3, LAST), RatisSettings.RIVAL_PATIENCE_MS))
+                .isFalse();
+        assertThat(Elections.mayRelent(request.toBuilder().setPreVote(false).build(), reply(false, 3, LAST), 1_000))
+                .isFalse();
+    }
+
+    private static RequestVoteReplyProto reply(boolean granted, long term, Position last) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder().setSuccess(granted))
+                .setTerm(term)
+                .setLastEntry(last.toTermIndex().toProto())
+                .build();
     }
 
     private static void assertStandsBefore(Follower first, Follower second) {
