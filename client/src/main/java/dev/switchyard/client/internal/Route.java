@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class Route {
     /** A leader that hands over in good order still answers what it holds. */
     private static final long HANDOVER_GRACE_MS = 100;
-    /** One that has not answered for an election's length gets no grace, so that the oldest events go first. */
-    private static final long SILENCE_MS = 900;
 
     private static final long FIRST_PAUSE_MS = 10;
     private static final long MAX_LEADERLESS_PAUSE_MS = 80;
@@ -84,7 +82,7 @@ final class Route {
             again.add(resting.remove().chunk);
         }
         long overdueMs = nowMs - policy.patienceMs();
-        boolean graceOver = nowMs - leaderSinceMs >= HANDOVER_GRACE_MS || waitedMs(nowMs) >= SILENCE_MS;
+        boolean graceOver = nowMs - leaderSinceMs >= HANDOVER_GRACE_MS;
         recall(flight -> flight.chunk.createdMs <= overdueMs || (graceOver && !flight.address.equals(leader)));
         giveUpOnWaiting(overdueMs, newestLeader == null ? Setback.NO_LEADER : lastSetback);
         if (newestLeader != null && nowMs >= pausedUntilMs) {
@@ -135,7 +133,8 @@ final class Route {
 
     private void depart(String address, long nowMs, Consumer<Flight> departures) {
         // A request costs as much as hundreds of events, so a leader that is behind gets fewer and larger ones.
-        long gatherMs = Math.max(0, waitedMs(nowMs) - PROMPT_MS) / 4;
+        long waitedMs = flights.isEmpty() ? 0 : nowMs - flights.iterator().next().sentMs;
+        long gatherMs = Math.max(0, waitedMs - PROMPT_MS) / 4;
         // After a setback, one chunk at a time finds out whether the leader is back.
         while (pauseMs == 0 ? flyingBytes < policy.maxFlyingBytes() : flights.isEmpty()) {
             Chunk chunk = again.isEmpty() ? intake.takeGathered(gatherMs, nowMs) : again.remove();
@@ -147,10 +146,6 @@ final class Route {
             flyingBytes += chunk.size();
             departures.accept(flight);
         }
-    }
-
-    private long waitedMs(long nowMs) {
-        return flights.isEmpty() ? 0 : nowMs - flights.iterator().next().sentMs;
     }
 
     private boolean land(Flight flight) {

@@ -173,17 +173,6 @@ class RouterTest {
         assertThat(flights.stream().map(flight -> flight.chunk.count())).containsExactly(1, fit);
     }
 
-    @Test
-    void onlyALeaderThatWasAnsweringGetsTimeToFinishWhenItIsReplaced() {
-        for (long electedMs : new long[] {50, 1_200}) {
-            Route route = new Route(0, RoutingPolicy.forClient(Duration.ofHours(1)), new AtomicLong());
-            offer(route, EVENT, 1, 0, new ArrayList<>());
-            List<Route.Flight> resent = new ArrayList<>();
-            route.advance("b:1", electedMs, resent::add);
-            assertThat(resent).hasSize(electedMs == 50 ? 0 : 1);
-        }
-    }
-
     private static void offer(Route route, Bytes run, int count, long nowMs, List<Route.Flight> flights) {
         route.intake.add(new Split(run, new Delivery(count, Map.of()), new Partitioner(1, 1), 1), 0, nowMs);
         route.advance("a:1", nowMs, flights::add);
