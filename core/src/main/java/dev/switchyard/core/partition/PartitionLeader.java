@@ -62,6 +62,11 @@ public final class PartitionLeader {
         this.nonce = nonce;
     }
 
+    /** Until then it turns every run away. */
+    public boolean isPastBarrier() {
+        return admission != null;
+    }
+
     /** Judges a run of events. Call {@link #poll} afterwards. The reply comes exactly once. */
     public void submit(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
         if (admission == null || timeS == 0) {

@@ -46,6 +46,10 @@ final class Leadership implements CommitSender.Subscriber {
         poll();
     }
 
+    boolean isPastBarrier() {
+        return leader.isPastBarrier();
+    }
+
     void submit(Bytes events, Consumer<Verdicts> reply) {
         leader.submit(events, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply);
         poll();

@@ -34,6 +34,8 @@ final class PartitionMachine implements ReplicatedMachine {
     /** How much log is kept past its retention for a replica that is away: enough to outlast a restart. */
     private static final long AWAITED_LOG_S = 180;
 
+    private static final long MOST_EARLY_MS = 1_000;
+
     private record Open(PartitionState state, DiskIdentityStore identities, Checkpoint snapshot) {}
 
     private final int partition;
@@ -42,6 +44,7 @@ final class PartitionMachine implements ReplicatedMachine {
     private final Loop loop;
     private final Partitions.Shared node;
     private final Consumer<PartitionMachine> onClose;
+    private final Anteroom anteroom;
     private @Nullable Open open;
     private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
     private volatile @Nullable Leadership leadership;
@@ -61,6 +64,7 @@ final class PartitionMachine implements ReplicatedMachine {
         this.loop = loop;
         this.node = node;
         this.onClose = onClose;
+        anteroom = new Anteroom(loop, MOST_EARLY_MS);
     }
 
     @Override
@@ -115,6 +119,9 @@ final class PartitionMachine implements ReplicatedMachine {
             Leadership leading = leadership;
             if (leading != null) {
                 leading.applied(previousIndex, index, entry);
+                if (leading.isPastBarrier()) {
+                    anteroom.open();
+                }
             }
             identities = current.identities.size();
             identityBytes = current.identities.memoryBytes();
@@ -219,12 +226,18 @@ final class PartitionMachine implements ReplicatedMachine {
     void submit(Bytes events, Consumer<Verdicts> reply) {
         loop.execute(() -> {
             Leadership leading = leadership;
-            if (leading == null) {
-                reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
-            } else {
-                leading.submit(events, reply);
-            }
+            boolean early = (leading == null || !leading.isPastBarrier()) && isElected();
+            anteroom.enter(() -> judge(events, reply), early);
         });
+    }
+
+    private void judge(Bytes events, Consumer<Verdicts> reply) {
+        Leadership leading = leadership;
+        if (leading == null) {
+            reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+        } else {
+            leading.submit(events, reply);
+        }
     }
 
     void recompute(WorkerProcess worker, String version, Task.Scope scope, long asOfS, CompletableFuture<Bytes> rows) {
@@ -246,6 +259,11 @@ final class PartitionMachine implements ReplicatedMachine {
         return leadership != null;
     }
 
+    /** Also before it has applied the log, and so can lead. */
+    boolean isElected() {
+        return node.name().equals(replica.status().leader());
+    }
+
     long heldS() {
         Leadership leading = leadership;
         return leading == null ? 0 : leading.heldS();
@@ -264,6 +282,7 @@ final class PartitionMachine implements ReplicatedMachine {
         if (leading != null) {
             leadership = null;
             leading.end();
+            anteroom.open();
         }
     }
 

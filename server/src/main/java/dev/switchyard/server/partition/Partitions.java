@@ -51,6 +51,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     /** What every partition on a node uses. */
     record Shared(
+            String name,
             Settings settings,
             IdentityKey key,
             ClusterLink link,
@@ -103,6 +104,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         Charter charter = config.charter();
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
         shared = new Shared(
+                config.self().name(),
                 charter.settings(),
                 key,
                 link,
@@ -138,7 +140,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     @Override
     public CompletableFuture<Verdicts> submit(int partition, Bytes events) {
         PartitionMachine machine = machines.get(partition);
-        if (machine == null || !machine.isLeading()) {
+        if (machine == null || !(machine.isLeading() || machine.isElected())) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
         if (shared.disk.isLow()
