@@ -75,7 +75,7 @@ public final class Clients implements AutoCloseable {
         oldestPendingS.set(run.settings().nextBoundaryS(history.nowS()));
         nodes.forEach(node -> startReader(node, random.split()));
         feedPositions.forEach(
-                position -> repeat(FEED_PERIOD_MS, () -> anyReader().feed(position)));
+                position -> repeat(FEED_PERIOD_MS, () -> anyOf(readers).feed(position)));
         operator = new Operator(nodes, history, random.split(), commands == Commands.ALL);
         if (commands != Commands.NONE) {
             repeat(Math.min(run.settings().smallestS(), 10) * 500, this::operate);
@@ -185,12 +185,18 @@ public final class Clients implements AutoCloseable {
     }
 
     private void insist(long deadlineS, Predicate<Reader> done) throws InterruptedException {
-        while (!done.test(anyReader()) && history.nowS() < deadlineS) {
+        while (!done.test(anyAnswering()) && history.nowS() < deadlineS) {
             Thread.sleep(200);
         }
     }
 
-    private Reader anyReader() {
+    /** The last reads share one deadline, which the timeouts of a destroyed machine would use up. */
+    private Reader anyAnswering() {
+        List<Reader> answering = readers.stream().filter(Reader::isAnswering).toList();
+        return anyOf(answering.isEmpty() ? readers : answering);
+    }
+
+    private static Reader anyOf(List<Reader> readers) {
         return readers.get(ThreadLocalRandom.current().nextInt(readers.size()));
     }
 

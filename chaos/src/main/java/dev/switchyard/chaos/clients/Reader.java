@@ -35,12 +35,18 @@ final class Reader {
     private final ClusterApi api;
     private final Entry.Start run;
     private final History history;
+    private volatile boolean answering = true;
 
     Reader(int node, ClusterApi api, Entry.Start run, History history) {
         this.node = node;
         this.api = api.withPatience(Duration.ZERO).withTimeout(TIMEOUT);
         this.run = run;
         this.history = history;
+    }
+
+    /** Whether its node answered the last call that ended. */
+    boolean isAnswering() {
+        return answering;
     }
 
     /** Asks something about the windows that are changing, or now and then about a sealed one. */
@@ -152,8 +158,11 @@ final class Reader {
     private boolean ask(LongPredicate call) {
         long beginUs = history.nowUs();
         try {
-            return call.test(beginUs);
+            boolean result = call.test(beginUs);
+            answering = true;
+            return result;
         } catch (ApiException e) {
+            answering = false;
             if (!e.isTransient() || e.status() == 500) {
                 history.add(new Entry.Surprise(history.since(beginUs), node, e.status() + " " + e.getMessage()));
             }
