@@ -73,7 +73,9 @@ public final class Clients implements AutoCloseable {
         startSender(new ClientWay(client, history), random.split(), batch);
         startSender(new HttpWay(endpoints, history), random.split(), batch);
         oldestPendingS.set(run.settings().nextBoundaryS(history.nowS()));
-        nodes.forEach(node -> startReader(node, random.split()));
+        for (int node = 0; node < nodes.size(); node++) {
+            startReader(endpoints.urls().get(node), nodes.get(node), random.split());
+        }
         feedPositions.forEach(
                 position -> repeat(FEED_PERIOD_MS, () -> anyOf(readers).feed(position)));
         operator = new Operator(nodes, history, random.split(), commands == Commands.ALL);
@@ -99,8 +101,8 @@ public final class Clients implements AutoCloseable {
         repeat(Sender.PERIOD_MS, () -> sender.sendBatch(finishing ? 0 : batch));
     }
 
-    private void startReader(ClusterApi node, SplittableRandom random) {
-        Reader reader = new Reader(readers.size() + 1, node, run, history);
+    private void startReader(URI url, ClusterApi node, SplittableRandom random) {
+        Reader reader = new Reader(readers.size() + 1, url, node, run, history);
         readers.add(reader);
         repeat(PROBE_PERIOD_MS, () -> reader.probe(random));
         repeat(PROBE_PERIOD_MS, () -> awaitFinal(reader));
@@ -158,6 +160,7 @@ public final class Clients implements AutoCloseable {
         }
         insist(deadlineS, reader -> reader.feed(feedPositions.get(0)));
         insist(deadlineS, Reader::status);
+        readThroughEveryNode(Window.containing(settings.smallestS(), toS), deadlineS);
         closed = true;
         for (Future<?> task : tasks) {
             try {
@@ -184,10 +187,27 @@ public final class Clients implements AutoCloseable {
         }
     }
 
-    private void insist(long deadlineS, Predicate<Reader> done) throws InterruptedException {
-        while (!done.test(anyAnswering()) && history.nowS() < deadlineS) {
+    /** Only a node that the cluster lists as down is excused. */
+    private void readThroughEveryNode(Window sealed, long deadlineS) throws InterruptedException {
+        for (Reader reader : readers) {
+            if (!insist(
+                    deadlineS,
+                    witness -> reader.window(sealed, run.tenants().get(0), Duration.ZERO)
+                            || (witness.status() && witness.sawDown(reader)))) {
+                reader.recordSilence();
+            }
+        }
+    }
+
+    /** Returns whether it was done in time. */
+    private boolean insist(long deadlineS, Predicate<Reader> done) throws InterruptedException {
+        while (!done.test(anyAnswering())) {
+            if (history.nowS() >= deadlineS) {
+                return false;
+            }
             Thread.sleep(200);
         }
+        return true;
     }
 
     /** The last reads share one deadline, which the timeouts of a destroyed machine would use up. */

@@ -13,6 +13,7 @@ import dev.switchyard.client.api.WindowTotals;
 import dev.switchyard.core.control.Status;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -20,10 +21,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads through one node, once a call, and records each answer. A call that gets none returns false. */
@@ -32,13 +35,16 @@ final class Reader {
     private static final int CHANGES_A_CALL = 100;
 
     private final int node;
+    private final String address;
     private final ClusterApi api;
     private final Entry.Start run;
     private final History history;
     private volatile boolean answering = true;
+    private volatile Set<String> downAddresses = Set.of();
 
-    Reader(int node, ClusterApi api, Entry.Start run, History history) {
+    Reader(int node, URI url, ClusterApi api, Entry.Start run, History history) {
         this.node = node;
+        address = url.getAuthority();
         this.api = api.withPatience(Duration.ZERO).withTimeout(TIMEOUT);
         this.run = run;
         this.history = history;
@@ -47,6 +53,16 @@ final class Reader {
     /** Whether its node answered the last call that ended. */
     boolean isAnswering() {
         return answering;
+    }
+
+    /** Whether the last status that this reader got lists the other's node as down. */
+    boolean sawDown(Reader other) {
+        return downAddresses.contains(other.address);
+    }
+
+    void recordSilence() {
+        history.add(
+                new Entry.Surprise(history.since(history.nowUs()), node, "it is not down, but gives no final read"));
     }
 
     /** Asks something about the windows that are changing, or now and then about a sealed one. */
@@ -123,6 +139,10 @@ final class Reader {
     boolean status() {
         return ask(beginUs -> {
             Status reply = api.get("/v1/status", Status.class);
+            downAddresses = reply.nodes().stream()
+                    .filter(each -> !each.up())
+                    .map(each -> each.host() + ":" + each.port())
+                    .collect(Collectors.toSet());
             Map<String, String> leaders = new TreeMap<>();
             for (Status.Group group : reply.groups()) {
                 leaders.put(group.group().toString(), Objects.requireNonNullElse(group.leader(), ""));
