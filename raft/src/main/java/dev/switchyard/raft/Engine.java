@@ -224,7 +224,8 @@ final class Engine implements AutoCloseable {
                 settled ? configuration.getLogEntryIndex() : RaftLog.INVALID_LOG_INDEX,
                 division.getInfo().getLastAppliedIndex(),
                 !loading.isPrepared(),
-                replica.host().isBusy());
+                replica.host().isBusy(),
+                inbound.isHeir());
     }
 
     /** Null unless the log has that entry, or the snapshot ends with it. It reads no file. */

@@ -26,6 +26,7 @@ final class Inbound {
     private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(null);
     private volatile long heardNs = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
     private volatile long leaderCommit = RaftLog.INVALID_LOG_INDEX;
+    private volatile boolean heir;
 
     Inbound(Engine engine) {
         this.engine = engine;
@@ -120,6 +121,17 @@ final class Inbound {
 
     boolean hearsLeader() {
         return silentMs() < RatisSettings.QUORUM_SILENCE_MS;
+    }
+
+    /** Rivals that read different values could each yield to the other, so it is fixed well before either stands. */
+    void setHeir(boolean named) {
+        if (silentMs() < RatisSettings.ELECTION_MIN_MS / 2) {
+            heir = named;
+        }
+    }
+
+    boolean isHeir() {
+        return heir;
     }
 
     long silentMs() {

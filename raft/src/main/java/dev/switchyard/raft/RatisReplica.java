@@ -256,6 +256,10 @@ final class RatisReplica {
         return Optional.ofNullable(engine).map(running -> running.internals().entries());
     }
 
+    void setHeir(boolean heir) {
+        Optional.ofNullable(engine).ifPresent(running -> running.inbound().setHeir(heir));
+    }
+
     Optional<Report> report() {
         return Optional.ofNullable(engine).map(Engine::report);
     }

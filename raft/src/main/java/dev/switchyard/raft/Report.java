@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param members of its newest configuration, both sides of it during a change
  * @param settledIndex that configuration's index if it is known to be committed and is not a change; otherwise -1
  * @param unprepared whether its machine cannot lead yet
- * @param busy whether its node is loading any replica, or is strained. The last three only choose between leaders that are safe.
+ * @param busy whether its node is loading any replica, or is strained
+ * @param heir whether control wants it to lead next. The last four only choose between leaders that are safe.
  */
 record Report(
         @Nullable ReplicaId replica,
@@ -22,9 +23,10 @@ record Report(
         long settledIndex,
         long appliedIndex,
         boolean unprepared,
-        boolean busy) {
+        boolean busy,
+        boolean heir) {
     Report(@Nullable ReplicaId replica, long term, Position last, List<ReplicaId> members, long settledIndex) {
-        this(replica, term, last, members, settledIndex, 0, false, false);
+        this(replica, term, last, members, settledIndex, 0, false, false, false);
     }
 
     static Optional<Report> newest(List<Report> reports) {

@@ -22,15 +22,23 @@ class ElectionsTest {
 
     enum Follower {
         READY(false, false),
+        HEIR(false, false, true),
         ON_A_BUSY_NODE(false, true),
+        HEIR_ON_A_BUSY_NODE(false, true, true),
         /** Its node counts as busy only from the next tick. */
         JUST_OPENED(true, false),
         LOADING(true, true);
 
         private final boolean unprepared;
         private final boolean busy;
+        private final boolean heir;
 
         Follower(boolean unprepared, boolean busy) {
+            this(unprepared, busy, false);
+        }
+
+        Follower(boolean unprepared, boolean busy, boolean heir) {
+            this.heir = heir;
             this.unprepared = unprepared;
             this.busy = busy;
         }
@@ -40,7 +48,8 @@ class ElectionsTest {
         }
 
         Report on(String node, Position last) {
-            return new Report(new ReplicaId(node, 0), last.term(), last, List.of(), 0, last.index(), unprepared, busy);
+            return new Report(
+                    new ReplicaId(node, 0), last.term(), last, List.of(), 0, last.index(), unprepared, busy, heir);
         }
     }
 
@@ -56,6 +65,13 @@ class ElectionsTest {
     void ofTwoThatAreEquallyPreparedTheOneOnABusyNodeStandsLast() {
         assertStandsBefore(Follower.READY, Follower.ON_A_BUSY_NODE);
         assertStandsBefore(Follower.JUST_OPENED, Follower.LOADING);
+    }
+
+    @Test
+    void theHeirStandsFirstUnlessOnlyItsNodeIsBusy() {
+        assertStandsBefore(Follower.HEIR, Follower.READY);
+        assertStandsBefore(Follower.HEIR_ON_A_BUSY_NODE, Follower.ON_A_BUSY_NODE);
+        assertStandsBefore(Follower.READY, Follower.HEIR_ON_A_BUSY_NODE);
     }
 
     @ParameterizedTest

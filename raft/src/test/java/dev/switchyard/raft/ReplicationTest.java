@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
     @TempDir
@@ -51,6 +53,24 @@ class ReplicationTest {
             hosts.start(first);
             hosts.assertAllHeldBy(ABC);
             await("they miss none", () -> others.stream().noneMatch(Replica::hasMemberBehind));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theHeirWinsWhicheverWayTheLotFallsAndIsNotReplacedOnceTheLeaderIsSilent(int which) throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(5, 100);
+            hosts.assertAllHeldBy(ABC);
+            String lost = hosts.leader();
+            String heir = hosts.followers().get(which);
+            String rival = hosts.followers().get(1 - which);
+            hosts.machine(heir).replica.setHeir(true);
+            hosts.stop(lost);
+            Hosts.sleep(RatisSettings.ELECTION_MIN_MS / 2 + 50);
+            hosts.machine(heir).replica.setHeir(false);
+            hosts.machine(rival).replica.setHeir(true);
+            assertThat(hosts.leader()).isEqualTo(heir);
         }
     }
 

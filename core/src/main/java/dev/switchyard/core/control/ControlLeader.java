@@ -43,6 +43,7 @@ public final class ControlLeader {
     private final CommandDesk desk;
     private final Map<String, Member> joining = new TreeMap<>();
     private final Map<String, List<Errand>> errands = new HashMap<>();
+    private Map<String, List<GroupId>> heirs = Map.of();
     private @Nullable LedgerSummary ledger;
     private long ledgerAtMs;
     private long @Nullable [] traffic;
@@ -125,6 +126,11 @@ public final class ControlLeader {
         return Objects.requireNonNullElse(errands.remove(node), List.of());
     }
 
+    /** The groups in which a node should stand first, if their leaders are lost. */
+    public List<GroupId> heirships(String node) {
+        return heirs.getOrDefault(node, List.of());
+    }
+
     /** A partition takes no events while it has a replica on one of these, since a follower remembers them too. */
     public List<String> fullNodes(long nowMs) {
         return census.full(nowMs);
@@ -202,7 +208,7 @@ public final class ControlLeader {
             return;
         }
         new ReplicaBalancer(state.roster, census, nowMs).plan().ifPresent(this::propose);
-
+        heirs = new Heirs(state.roster, census, nowMs).byNode();
         if (nowMs >= handOverAtMs) {
             errands.clear();
             errands.putAll(new LeaderBalancer(charter.settings(), state.timeS(), state.roster, census, nowMs).plan());

@@ -111,7 +111,10 @@ final class LeaderBalancer {
         Heartbeat.Strain giver = census.strain(from, nowMs);
         double margin = census.upForMs(node, nowMs) < YOUNG_MS ? CPU_MARGIN : 0;
         boolean room = heir.cpu() <= Math.max(SPARE_CPU, giver.cpu() - margin) || shareAMachine(node, from);
-        return !failingOver && loadOf(from) > loadOf(node) + 1 && room && (!heir.slowOfLate() || giver.slow());
+        return (!failingOver || giver.slow())
+                && loadOf(from) > loadOf(node) + 1
+                && room
+                && (!heir.slowOfLate() || giver.slow());
     }
 
     private boolean shareAMachine(String node, String other) {

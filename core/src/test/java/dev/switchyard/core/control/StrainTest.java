@@ -56,6 +56,18 @@ class StrainTest {
     }
 
     @Test
+    void aSwampedNodeIsAlsoRelievedByABusyOneThatLeadsLess() {
+        Rig rig = settled(Rig.members(3, 0), BUSY);
+        rig.run(120);
+        rig.down.add("n0");
+        rig.run(5);
+        int swamped = led(rig, "n1");
+        rig.strains.put("n1", SLOW);
+        rig.run(15);
+        assertThat(led(rig, "n1")).isLessThan(swamped);
+    }
+
+    @Test
     void aRestartedNodeGetsNoLeaderWhileItIsAsBusyAsThoseThatLead() {
         Rig rig = restarted(Rig.members(3, 0), BUSY);
         assertThat(led(rig, "n0")).isZero();

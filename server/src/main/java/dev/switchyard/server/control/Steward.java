@@ -121,6 +121,10 @@ final class Steward {
         }
     }
 
+    void nameHeir(Set<GroupId> groups) {
+        replicas().forEach((group, replica) -> replica.setHeir(groups.contains(group)));
+    }
+
     /** The log tells such a change of leader from an election. */
     private static CompletableFuture<Void> handOver(Replica replica, GroupId group, String heir) {
         LOG.info("Handing {} over to {}", group, heir);

@@ -191,6 +191,7 @@ final class Term {
                 .complete(writer.update(view(), poll.has())
                         .putJson(leader.takeErrands(poll.node()))
                         .putJson(leader.fullNodes(Loops.nowMs()))
+                        .putJson(leader.heirships(poll.node()))
                         .bytes());
     }
 

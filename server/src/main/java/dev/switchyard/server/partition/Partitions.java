@@ -151,7 +151,9 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         int bytes = events.length();
         heldBytes.addAndGet(bytes);
         long askedMs = Loop.nowMs();
-        gauge.asked();
+        if (machine.isLeading()) {
+            gauge.asked(); // One that is elected but still loads is not short of CPU.
+        }
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
         machine.submit(events, verdicts -> {
             heldBytes.addAndGet(-bytes);
