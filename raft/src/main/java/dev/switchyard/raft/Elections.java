@@ -112,7 +112,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
 
     /**
      * Two followers lose their leader at the same moment, and if both stood they would split the vote. With equal logs, the
-     * one that is neither loading nor strained gets a head start, then the heir, and otherwise a lot that both can draw decides.
+     * one whose node is not loading gets a head start, then the heir, and otherwise a lot that both can draw decides.
      */
     static boolean goesFirst(GroupId group, Report peer, Report own) {
         Comparator<Report> order = Comparator.comparing(Report::unprepared)

@@ -224,7 +224,7 @@ final class Engine implements AutoCloseable {
                 settled ? configuration.getLogEntryIndex() : RaftLog.INVALID_LOG_INDEX,
                 division.getInfo().getLastAppliedIndex(),
                 !loading.isPrepared(),
-                replica.host().isBusy(),
+                replica.host().loaders().isBusy(),
                 inbound.isHeir());
     }
 

@@ -20,11 +20,6 @@ record HostContext(
         return config.node();
     }
 
-    /** Whether this host's replicas should stand last in elections. */
-    boolean isBusy() {
-        return loaders.isBusy() || config.strained().getAsBoolean();
-    }
-
     void fail(String what, Throwable cause) {
         config.fatal().accept(new IllegalStateException(what, cause));
     }

@@ -20,7 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -37,13 +36,11 @@ public final class RatisHost implements ReplicaHost {
     /**
      * @param folder for this host alone
      * @param expectedReplicas how many replicas may share this process's heap, which sizes their caches
-     * @param strained whether this node should let others lead. It must change seldom, so that rivals agree on it.
      * @param fatal told when a machine throws or a log cannot be written; it should stop the process
      */
-    public record Config(
-            String node, Path folder, int expectedReplicas, BooleanSupplier strained, Consumer<Throwable> fatal) {
-        public Config(String node, Path folder, int expectedReplicas, BooleanSupplier strained) {
-            this(node, folder, expectedReplicas, strained, failure -> {
+    public record Config(String node, Path folder, int expectedReplicas, Consumer<Throwable> fatal) {
+        public Config(String node, Path folder, int expectedReplicas) {
+            this(node, folder, expectedReplicas, failure -> {
                 LOG.error("Stopping, since a replica cannot go on", failure);
                 Runtime.getRuntime().halt(70);
             });

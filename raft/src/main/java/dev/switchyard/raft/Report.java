@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param members of its newest configuration, both sides of it during a change
  * @param settledIndex that configuration's index if it is known to be committed and is not a change; otherwise -1
  * @param unprepared whether its machine cannot lead yet
- * @param busy whether its node is loading any replica, or is strained
+ * @param busy whether its node is loading any replica
  * @param heir whether control wants it to lead next. The last four only choose between leaders that are safe.
  */
 record Report(

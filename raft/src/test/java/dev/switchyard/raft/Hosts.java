@@ -37,7 +37,6 @@ final class Hosts implements AutoCloseable {
     final GroupId group = newGroup();
 
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
-    final Set<String> strained = ConcurrentHashMap.newKeySet();
     private final Path root;
     private final Network network = new Network(2);
     private final Map<String, Node> running = new ConcurrentHashMap<>();
@@ -71,7 +70,7 @@ final class Hosts implements AutoCloseable {
         RpcClient client = new RpcClient(network.loops(), "secret", null);
         Map<GroupId, ListMachine> machines = new ConcurrentHashMap<>();
         // So many expected replicas give the smallest log files.
-        var config = new RatisHost.Config(name, folder(name), 1_000_000, () -> strained.contains(name), fatal::add);
+        var config = new RatisHost.Config(name, folder(name), 1_000_000, fatal::add);
         RatisHost host =
                 new RatisHost(config, deafened(name, client), server, peer -> addressOf(name, peer), (id, replica) -> {
                     machines.put(id, new ListMachine(replica, hindrances(name)));

@@ -75,14 +75,6 @@ class LoadersTest {
         assertThat(reportOf(loading).unprepared()).isFalse();
     }
 
-    @Test
-    void aStrainedNodeReportsThatItIsBusyWithNothingToLoad() {
-        open(hosts.group, ABC);
-        await("it reports an idle node", () -> !reportOf(hosts.group).busy());
-        hosts.strained.add("a");
-        assertThat(reportOf(hosts.group).busy()).isTrue();
-    }
-
     private void assertAnElectedReplicaLoads() {
         CompletableFuture<Boolean> wasElected = new CompletableFuture<>();
         hindrances.preparation =

@@ -112,10 +112,7 @@ public final class Node implements AutoCloseable {
 
         RatisHost host = keep(new RatisHost(
                 new RatisHost.Config(
-                        config.self().name(),
-                        config.data().resolve("logs"),
-                        expectedReplicas(config.charter()),
-                        () -> gauge.strain().slowOfLate()),
+                        config.self().name(), config.data().resolve("logs"), expectedReplicas(config.charter())),
                 rpc,
                 peerPort,
                 new PeerAddresses(control),

@@ -53,12 +53,13 @@ final class Heirs {
     private boolean isUnfit(String node) {
         return !ReplicaBalancer.takesWork(roster, census, node, nowMs)
                 || !census.allCurrent(node, nowMs)
-                || census.warmingUp(node, nowMs)
-                || census.strain(node, nowMs).slowOfLate();
+                || census.warmingUp(node, nowMs);
     }
 
+    /** A node that was slow of late counts as saturated. Ruling it out would pile groups on the few that are not marked. */
     private double cpuOf(String node) {
-        return Math.max(LEAST_CPU, census.strain(node, nowMs).cpu());
+        Heartbeat.Strain strain = census.strain(node, nowMs);
+        return strain.slowOfLate() ? 1 : Math.max(LEAST_CPU, strain.cpu());
     }
 
     /** It tells saturated nodes apart, whose CPU reads the same. */

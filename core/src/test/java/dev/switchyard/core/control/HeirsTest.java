@@ -57,6 +57,15 @@ class HeirsTest {
         }
     }
 
+    @Test
+    void aRestingNodeTakesItsShareWhenTheOtherIsSaturated() {
+        Rig rig = settled(3, 48);
+        rig.strains.put("n1", new Strain(0.5, false, true));
+        rig.strains.put("n2", new Strain(1, false, false));
+        rig.run(2);
+        assertThat(inherited(rig, "n0", "n1")).hasSizeBetween(7, 10);
+    }
+
     private static Rig settled(int nodes, int partitions) {
         Rig rig = new Rig(Rig.members(nodes, 0), partitions);
         rig.nodes.keySet().forEach(node -> rig.strains.put(node, IDLE));
