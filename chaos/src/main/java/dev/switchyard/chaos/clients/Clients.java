@@ -190,10 +190,7 @@ public final class Clients implements AutoCloseable {
     /** Only a node that the cluster lists as down is excused. */
     private void readThroughEveryNode(Window sealed, long deadlineS) throws InterruptedException {
         for (Reader reader : readers) {
-            if (!insist(
-                    deadlineS,
-                    witness -> reader.window(sealed, run.tenants().get(0), Duration.ZERO)
-                            || (witness.status() && witness.sawDown(reader)))) {
+            if (!insist(deadlineS, witness -> reader.readsInEveryWay(sealed) || witness.seesDown(reader))) {
                 reader.recordSilence();
             }
         }

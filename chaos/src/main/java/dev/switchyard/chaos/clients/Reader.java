@@ -55,8 +55,14 @@ final class Reader {
         return answering;
     }
 
-    /** Whether the last status that this reader got lists the other's node as down. */
-    boolean sawDown(Reader other) {
+    boolean readsInEveryWay(Window sealed) {
+        String tenant = run.tenants().get(0);
+        return window(sealed, tenant, Duration.ZERO) && usage(tenant, sealed, 1) && owners(sealed);
+    }
+
+    /** Asks for the status, and returns whether the last one that it got lists the other's node as down. */
+    boolean seesDown(Reader other) {
+        status();
         return downAddresses.contains(other.address);
     }
 
