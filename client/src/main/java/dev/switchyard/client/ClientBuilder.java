@@ -29,11 +29,19 @@ public final class ClientBuilder {
 
     private @Nullable Path caFile;
 
-    private long memoryBytes = 64L << 20;
+    private long memoryBytes = defaultMemoryBytes(Runtime.getRuntime().maxMemory());
     private Duration giveUpAfter = Duration.ofMinutes(5);
     private Duration connectTimeout = Duration.ofSeconds(10);
 
     ClientBuilder() {}
+
+    /**
+     * A batch is held until its slowest partition answers. So memory that lasts for less than a failover, or than one slow
+     * node's verdicts, holds back the events of every other node too. The most is two seconds of 2M events a second.
+     */
+    static long defaultMemoryBytes(long heapBytes) {
+        return Math.max(64L << 20, Math.min(256L << 20, heapBytes / 8));
+    }
 
     /** Adds a node by its HTTP URL or its HTTP {@code host:port}. One live node is enough to find the others. */
     public ClientBuilder url(String url) {
@@ -64,7 +72,10 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** How many bytes of events may await their results before {@code send} blocks. The default is 64 MiB. */
+    /**
+     * How many bytes of events may await their results before {@code send} blocks. The default is an eighth of the largest
+     * heap, from 64 to 256 MiB.
+     */
     public ClientBuilder memoryBytes(long bytes) {
         if (bytes <= 0) {
             throw new IllegalArgumentException("memoryBytes must be positive");

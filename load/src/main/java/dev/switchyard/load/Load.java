@@ -79,7 +79,7 @@ public final class Load implements AutoCloseable {
         reader = new WindowReader(endpoints, population, verifier, stopwatches);
         patrol = new Patrol(settings, verifier, reader);
         sender = plan.via == LoadPlan.Via.CLIENT
-                ? new ClientSender(endpoints, population)
+                ? new ClientSender(endpoints, population, plan.eventsPerS == 0)
                 : new HttpSender(
                         endpoints,
                         population,

@@ -1,5 +1,6 @@
 package dev.switchyard.load.send;
 
+import dev.switchyard.client.ClientBuilder;
 import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.load.generate.Batch;
@@ -8,16 +9,17 @@ import java.time.Duration;
 
 /** Sends through the Java client. */
 public final class ClientSender implements Sender {
+    /** Flat out, the client's memory is always full, so more of it would only make each event wait longer. */
+    private static final long FLAT_OUT_BYTES = 64L << 20;
+
     private final SwitchyardClient client;
     private final ThreadLocal<BinaryEventWriter> writers;
 
-    public ClientSender(Endpoints endpoints, Population population) {
+    public ClientSender(Endpoints endpoints, Population population, boolean flatOut) {
         SeriesBytes names = BinaryEventWriter.names(population);
         writers = ThreadLocal.withInitial(() -> new BinaryEventWriter(names, population.decimals()));
-        client = SwitchyardClient.builder()
-                .endpoints(endpoints)
-                .giveUpAfter(Duration.ofDays(1))
-                .connect();
+        ClientBuilder builder = SwitchyardClient.builder().endpoints(endpoints).giveUpAfter(Duration.ofDays(1));
+        client = (flatOut ? builder.memoryBytes(FLAT_OUT_BYTES) : builder).connect();
     }
 
     @Override
