@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
     @TempDir
@@ -56,15 +54,16 @@ class ReplicationTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void theHeirWinsWhicheverWayTheLotFallsAndIsNotReplacedOnceTheLeaderIsSilent(int which) throws IOException {
+    @Test
+    void theHeirWinsAgainstTheLotAndIsNotReplacedOnceTheLeaderIsSilent() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
             hosts.append(5, 100);
             hosts.assertAllHeldBy(ABC);
             String lost = hosts.leader();
-            String heir = hosts.followers().get(which);
-            String rival = hosts.followers().get(1 - which);
+            List<String> followers = hosts.followers();
+            boolean firstWinsLot = Elections.goesFirst(hosts.group, blank(followers.get(0)), blank(followers.get(1)));
+            String heir = followers.get(firstWinsLot ? 1 : 0);
+            String rival = followers.get(firstWinsLot ? 0 : 1);
             hosts.machine(heir).replica.setHeir(true);
             hosts.stop(lost);
             Hosts.sleep(RatisSettings.ELECTION_MIN_MS / 2 + 50);
@@ -72,6 +71,10 @@ class ReplicationTest {
             hosts.machine(rival).replica.setHeir(true);
             assertThat(hosts.leader()).isEqualTo(heir);
         }
+    }
+
+    private static Report blank(String node) {
+        return new Report(new ReplicaId(node, 0), 0, Position.START, List.of(), 0);
     }
 
     @Test

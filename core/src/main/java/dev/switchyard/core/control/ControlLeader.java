@@ -43,7 +43,7 @@ public final class ControlLeader {
     private final CommandDesk desk;
     private final Map<String, Member> joining = new TreeMap<>();
     private final Map<String, List<Errand>> errands = new HashMap<>();
-    private Map<String, List<GroupId>> heirs = Map.of();
+    private @Nullable Map<String, List<GroupId>> heirs;
     private @Nullable LedgerSummary ledger;
     private long ledgerAtMs;
     private long @Nullable [] traffic;
@@ -126,9 +126,9 @@ public final class ControlLeader {
         return Objects.requireNonNullElse(errands.remove(node), List.of());
     }
 
-    /** The groups in which a node should stand first, if their leaders are lost. */
-    public List<GroupId> heirships(String node) {
-        return heirs.getOrDefault(node, List.of());
+    /** The groups in which a node should stand first, if their leaders are lost; null until every node has had time to speak. */
+    public @Nullable List<GroupId> heirships(String node) {
+        return heirs == null ? null : heirs.getOrDefault(node, List.of());
     }
 
     /** A partition takes no events while it has a replica on one of these, since a follower remembers them too. */

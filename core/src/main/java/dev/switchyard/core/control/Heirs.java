@@ -39,8 +39,8 @@ final class Heirs {
                 roster.nodesOf(group).stream()
                         .filter(node -> !node.equals(leader) && census.current(group, node, nowMs))
                         .min(Comparator.comparing(this::isUnfit)
-                                .thenComparingDouble(node ->
-                                        cpuOf(node) + cpuOfOne * (leads(node) + inherited.getOrDefault(node, 0))))
+                                .thenComparingDouble(node -> cpuOf(node) + cpuOfOne * inherited.getOrDefault(node, 0))
+                                .thenComparingInt(this::leads))
                         .ifPresent(heir -> {
                             inherited.merge(heir, 1, Integer::sum);
                             add(heirs, heir, group);

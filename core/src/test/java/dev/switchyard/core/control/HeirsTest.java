@@ -36,7 +36,7 @@ class HeirsTest {
         Rig rig = settled(3, 48);
         rig.strains.put("n1", new Strain(0.45, false, false));
         rig.run(2);
-        assertThat(inherited(rig, "n0", "n1")).hasSizeBetween(3, 5);
+        assertThat(inherited(rig, "n0", "n1")).hasSizeBetween(3, 6);
         rig.strains.put("n1", new Strain(0.9, false, false));
         rig.run(2);
         assertThat(rig.leader.heirships("n1")).isEmpty();
@@ -64,6 +64,26 @@ class HeirsTest {
         rig.strains.put("n2", new Strain(1, false, false));
         rig.run(2);
         assertThat(inherited(rig, "n0", "n1")).hasSizeBetween(7, 10);
+    }
+
+    @Test
+    void aSlowNodeThatHasShedItsLeadersDoesNotInheritThemBack() {
+        Rig rig = settled(3, 48);
+        rig.nodes.keySet().forEach(node -> rig.strains.put(node, new Strain(0.45, false, false)));
+        rig.strains.put("n1", new Strain(0.1, true, true));
+        rig.run(180);
+        assertThat(rig.leader.heirships("n1")).isEmpty();
+    }
+
+    @Test
+    void aNewLeaderOfControlLeavesTheHeirsAloneUntilNodesHaveSpoken() {
+        Rig rig = settled(3, 48);
+        rig.down.add("n0");
+        rig.failOver();
+        rig.run(2);
+        assertThat(rig.leader.heirships("n1")).isNull();
+        rig.run(3);
+        assertThat(rig.leader.heirships("n1")).isNotEmpty();
     }
 
     private static Rig settled(int nodes, int partitions) {

@@ -146,7 +146,9 @@ final class Poller implements AutoCloseable {
             poll(address);
             steward.run(List.of(in.getJson(Errand[].class)));
             fullNodes = in.hasMore() ? Set.of(in.getJson(String[].class)) : Set.of();
-            steward.nameHeir(in.hasMore() ? Set.of(in.getJson(GroupId[].class)) : Set.of());
+            if (in.hasMore()) {
+                steward.nameHeir(Set.of(in.getJson(GroupId[].class)));
+            }
         }
     }
 

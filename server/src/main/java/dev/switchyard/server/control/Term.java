@@ -10,6 +10,7 @@ import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Request;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.transport.RpcException;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -187,12 +189,11 @@ final class Term {
     }
 
     private void answer(Held poll) {
-        poll.reply()
-                .complete(writer.update(view(), poll.has())
-                        .putJson(leader.takeErrands(poll.node()))
-                        .putJson(leader.fullNodes(Loops.nowMs()))
-                        .putJson(leader.heirships(poll.node()))
-                        .bytes());
+        Encoder out = writer.update(view(), poll.has())
+                .putJson(leader.takeErrands(poll.node()))
+                .putJson(leader.fullNodes(Loops.nowMs()));
+        Optional.ofNullable(leader.heirships(poll.node())).ifPresent(out::putJson);
+        poll.reply().complete(out.bytes());
     }
 
     /** A status waits for fresh heartbeats: an old one could call a node caught up that has just been stopped. */

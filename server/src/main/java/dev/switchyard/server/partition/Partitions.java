@@ -151,13 +151,15 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         int bytes = events.length();
         heldBytes.addAndGet(bytes);
         long askedMs = Loop.nowMs();
-        if (machine.isLeading()) {
-            gauge.asked(); // One that is elected but still loads is not short of CPU.
+        // A replica that is elected but still loads is not short of CPU.
+        boolean gauged = machine.isLeading();
+        if (gauged) {
+            gauge.asked();
         }
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
         machine.submit(events, verdicts -> {
             heldBytes.addAndGet(-bytes);
-            if (verdicts.outcome() == Verdicts.Outcome.JUDGED) {
+            if (gauged && verdicts.outcome() == Verdicts.Outcome.JUDGED) {
                 gauge.judged(Loop.nowMs() - askedMs);
             }
             reply.complete(verdicts);
