@@ -55,7 +55,7 @@ The risk was that ingest would starve workers. At 2.5M events/s, about twice wha
 Flat out on 16 cores, by turns, a million events cost 1.43, 1.09 and 1.46 CPU-seconds before, and 1.14, 1.15 and 1.20 after. On 4 cores it was 2.25, 1.50 and 2.33, against 1.45, 1.73 and 1.56. The old
 build's two bad runs waited most for their host, so I claim no gain; in the one quiet pair the new build cost 5% and 15% more. The latest window was under 1 s in all twelve runs.
 
-Lowered workers may make a window later after a patch. See [the check that followed](bugs-found-by-faults.md#misses-that-are-not-fixed).
+Lowered workers may make a window later after a patch. See [the check that followed](bugs-found-by-faults.md#a-check-on-one-machine).
 
 ## What failed
 

@@ -248,7 +248,7 @@ the old build had fallen 60 s behind at that rate on other machines, while the n
 
 On slowed cores, gaps like these had other causes: extra requests, too many entries, and an even share of the core. That these two had the same is likely, and not shown. See [acks first](acks-first.md).
 
-## Misses that are not fixed
+## A check on one machine
 
 No separate machines could be had for the next check, at 63b51bb. It ran the same plans and seeds on one machine, with two thirds of a core for each node and SIGKILL for power loss, and without
 cuts, slow or full disks and clock steps. So it is a different test, and does not clear the misses above.
@@ -260,3 +260,21 @@ The longest of 17 gaps was 2.2 s. The frozen leader of control, again with worke
   5.9 s with workers at nice 6, and 4.0 s at nice 3. So the nice value may add to it, and is not its cause. The fix to try is to keep the old worker until the new one has replayed.
 - **After all nine were killed, 9 of 18 nodes took over 30 s to catch up,** one of them 69 s. They start cold into 30 s of backlog, and replicas fall behind again while it drains. Side by side, the old build
   drained it no sooner: acks were prompt again after about 60 s in both, with worst waits of 29 s before and 24 s after.
+
+Both were taken up in [last seconds](last-seconds.md).
+
+## The check at ed05719
+
+It failed. The earlier plans had been lost, so it had new ones, with 20 faults for each cluster. The VMs differed by a factor of three, and lost 7 to 17% of their time to their hosts. No event was lost or doubled in 5.6 billion.
+
+| Cluster | Gaps under 3 s | Misses |
+| --- | --- | --- |
+| Nine one-core nodes, 400,000/s | 9 of 11 | 3.3 s beside a node that was rebuilding, and 5.5 s two minutes after a machine was destroyed. A restart took 30.9 s. |
+| The same with shards | 10 of 11 | 27 s, in a backlog. Three windows were 5.1 to 7.3 s late, two just after a broken job was mended. |
+| The same at 1M/s | none | It carried only 780,000/s before any fault. One node's disk filled, half of it with the check's own copy. |
+| Meterline | 0 of 7 | The backlog of the first kill never cleared. Three restarts of four took 30 to 36 s. See [headroom](headroom.md). |
+
+After all nine lost power, acks stopped for 54 and 71 s, and nodes took up to 59 s to catch up. The 5.5 s stall hit two separate clusters in the same second, so it may have been their host. It did not recur in a trial of its own.
+
+`chaos` also reported 19 windows as never sealed, and that was its own mistake. Its last reads went through random nodes under one deadline, and a destroyed machine's timeouts used it up. My first fix skipped
+nodes that did not answer, and an independent check showed that it then passed a node whose HTTP port hung for good. It now also demands a window, usage and owners through every node that `status` does not list as down.
