@@ -29,21 +29,21 @@ Each row is one run on slowed cores, with 3 minutes of lateness, and a node froz
 
 The default is now an eighth of the heap, from 64 to 256 MiB. It does not make such machines meet the 3 s target, but they recover.
 
-It has a price. A saturated cluster is given more at once, and its windows are later: the latest was 5 to 9 s late in the runs with more memory, where the two with 64 MiB had 4.3 and 0.9 s. An
+It has a price. A saturated cluster is given more at once, and its windows are later: from the second freeze on, the latest was 3.4 to 9.3 s late in the runs with more memory, and 4.3 and 0.9 s with 64 MiB. An
 earlier run with 64 MiB had 7.5 s. Flat out, `bench` and `load` keep 64 MiB, since their memory is always full and more would only be a longer queue.
 
 Freeing a batch's memory partition by partition was not built. The results of the whole batch must be kept anyway, and one stalled partition would still fill it.
 
 ## Heirs
 
-In the long failovers of three checks, an election had given several groups to one node that was already busy. A trace on slowed cores showed it again: a node with no idle time won three of the five groups that were lost, while
+In [two long failovers](bugs-found-by-faults.md#two-long-failovers), an election had given several groups to one node that was already busy. A trace on slowed cores showed it again: a node with no idle time won three of the five groups that were lost, while
 three other nodes led two, one and none. A lot knows nothing of load, and each group drew its own.
 
 Control now names one follower of each group as its heir, every second: the one with the least CPU, counting what it would already inherit from the same leader. The heir stands first. Only control sees all of a node's groups at once.
 
 Two rivals must read the same answer, or each yields to the other for a second. So a follower takes no new word once its leader has been silent for 450 ms. If both or neither were named, the lot decides.
 
-**I could not measure a gain.** Side by side on slowed one-core VMs, nine freezes each, the old build's worst gap was 4.3 s, with three of 3 s or more. The first version of heirs had 5.7 s and five on one set of machines, and 4.0 s and three on another. The sets
+**I could not measure a gain.** Side by side on slowed one-core VMs, nine freezes each, the old build's worst gap was 4.3 s, with three of 3 s or more. The first version of heirs had 5.7 s and six on one set of machines, and 4.0 s and three on another. The sets
 differ by more than any effect. It stays because it replaces a coin with the facts, and because it made the logs' own flag for slow nodes needless.
 
 That first version ruled out every node that was slow of late, as the flag had. On a cluster where half were marked, the others ended up leading six groups each. A marked node now counts as saturated. My second version also
@@ -60,10 +60,12 @@ Two smaller things came from the same traces. A slow node may give leaders to a 
 | A round of requests every 30 ms instead of 10 | No change that I could see. Reads, heartbeats and entries make as many packets. |
 | Lower RocksDB's compaction | Not tried. It took a fifth of a restarted node's core, but the library offers only nice 19, which could stall sealing. |
 
+Flat out on 32 cores, by turns, a million events cost 1.21, 1.07 and 1.05 CPU-seconds before all this, and 1.09, 1.01 and 1.08 after. That is no change.
+
 ## Wrong guesses
 
 - That the collapse came from reading identity files that no longer fit in the page cache. It happened with 3 minutes of lateness too, and disks were a third busy.
 - That it came from the cost of entries. They did cost more than their events, at 750 syncs a second on each node, but fewer of them did not stop it.
 - That my first two clusters at this size showed it. They had filled a disk of 8 GiB.
 
-These VMs also take 3 s to touch a GB of fresh memory, and the same ones ran a fixed loop at half the speed an hour later. That is why only the large differences above count.
+These VMs also take 3 s to touch a GB of fresh memory, and three of nine ran a fixed loop at half the speed an hour later. That is why only the large differences above count.
