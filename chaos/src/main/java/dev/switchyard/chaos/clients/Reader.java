@@ -60,15 +60,16 @@ final class Reader {
         return window(sealed, tenant, Duration.ZERO) && usage(tenant, sealed, 1) && owners(sealed);
     }
 
-    /** Asks for the status, and returns whether the last one that it got lists the other's node as down. */
+    /** Whether a fresh status, with every replica current, lists the other's node as down. */
     boolean seesDown(Reader other) {
-        status();
-        return downAddresses.contains(other.address);
+        return status() && downAddresses.contains(other.address);
     }
 
     void recordSilence() {
-        history.add(
-                new Entry.Surprise(history.since(history.nowUs()), node, "it is not down, but gives no final read"));
+        history.add(new Entry.Surprise(
+                history.since(history.nowUs()),
+                node,
+                "it gives no final read, and no caught-up status lists it as down"));
     }
 
     /** Asks something about the windows that are changing, or now and then about a sealed one. */
