@@ -278,3 +278,23 @@ After all nine lost power, acks stopped for 54 and 71 s, and nodes took up to 59
 
 `chaos` also reported 19 windows as never sealed, and that was its own mistake. Its last reads went through random nodes under one deadline, and a destroyed machine's timeouts used it up. My first fix skipped
 nodes that did not answer, and an independent check showed that it then passed a node whose HTTP port hung for good. It now also demands a window, usage and owners through every node that `status` does not list as down.
+
+## The check at 1f8578d
+
+It followed [headroom](headroom.md), with [a plan](headroom/plan-of-faults.md) that was again written anew. No event was lost or doubled in 6.2 billion. Meterline met every target, with gaps of at most 2.3 s, though
+its machines were not those of the check before. The one-core clusters missed. An idle one of those VMs took 0.35 s for a fixed loop two hours before the check ended, and 0.45 to 0.89 s just after it.
+
+| Miss | What is known |
+| --- | --- |
+| 7 of 18 single restarts took 33 to 94 s | Three began while replicas were still moving after a long freeze, and took the longest on their clusters. See below. |
+| A gap of 24 s when a machine was destroyed | Another node had lost power while its old disk was being rebuilt, and one of its replicas had not caught up. Acks resumed when it did, so that group probably had one voter. The rebuild took 197 s. |
+| Two windows 5.8 s late at 400,000/s | One was the tail of a broken job that had just been mended. The other was due a second after control's leader lost power, 80 s after a cold start, and is not explained. |
+| Gaps of 3.1 to 7.8 s at 1M/s | Three of the four struck before the cluster had caught up from the fault before. |
+
+A profile of one slow restart is flat. The JVM took 10 s to open its logs. In the next 15 s, replaying the ledger's groups took about a fifth of the core, partitions and their logs a tenth, sockets a seventh, the compilers an eighth, and
+tunnels a tenth. The check of the archive took 3 to 6%, and could wait.
+
+I guessed that such a replica is useful sooner than `status` says, since it needs only its log to vote, and `loading` also waits for it to apply. So I froze a second node for 8 s, 18 s after a restart. In four trials a shared replica was still
+`behind`. Two cost under 3 s, and two stopped acks for the whole freeze. So `status` is right, and its definition stays.
+
+What is left to try: take entries before applying any, and send clients elsewhere until then; the [archive of classes](busy-cores/class-archive.patch); and a rebuild that does not index identities which have already expired.
