@@ -297,4 +297,7 @@ tunnels a tenth. The check of the archive took 3 to 6%, and could wait.
 I guessed that such a replica is useful sooner than `status` says, since it needs only its log to vote, and `loading` also waits for it to apply. So I froze a second node for 8 s, 18 s after a restart. In four trials a shared replica was still
 `behind`. Two cost under 3 s, and two stopped acks for the whole freeze. So `status` is right, and its definition stays.
 
-What is left to try: take entries before applying any, and send clients elsewhere until then; the [archive of classes](busy-cores/class-archive.patch); and a rebuild that does not index identities which have already expired.
+The hour of healthy load was not clean either. Four minutes in, one node fell silent for about 4 s, and its heartbeats came up to 2 s late for some seconds more. Its three partitions held elections, and one of them had no steady leader for 7 s. Its log and its
+kernel's show nothing, so I cannot tell a pause of its host or link from one of its JVM. The other 59 minutes had no election. A node should log its own pauses, which would have told those apart.
+
+What is left to try for restarts: take entries before applying any, and send clients elsewhere until then; the [archive of classes](busy-cores/class-archive.patch); and a rebuild that does not index identities which have already expired.
