@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -64,7 +63,7 @@ final class Heirs {
 
     /** It tells saturated nodes apart, whose CPU reads the same. */
     private int leads(String node) {
-        return Objects.requireNonNullElse(led.get(node), List.of()).size();
+        return led.getOrDefault(node, List.of()).size();
     }
 
     private static void add(Map<String, List<GroupId>> groups, String node, GroupId group) {

@@ -46,25 +46,14 @@ class StrainTest {
 
     @Test
     void aNodeThatAFailoverHasSwampedIsRelievedWithoutWaitingForTheLostOne() {
-        Rig rig = settled(Rig.members(3, 0), IDLE);
-        rig.down.add("n0");
-        rig.run(5);
-        int swamped = led(rig, "n1");
-        rig.strains.put("n1", SLOW);
-        rig.run(15);
-        assertThat(led(rig, "n1")).isLessThan(swamped);
+        assertRelievedDuringAFailover(settled(Rig.members(3, 0), IDLE));
     }
 
     @Test
     void aSwampedNodeIsAlsoRelievedByABusyOneThatLeadsLess() {
         Rig rig = settled(Rig.members(3, 0), BUSY);
         rig.run(120);
-        rig.down.add("n0");
-        rig.run(5);
-        int swamped = led(rig, "n1");
-        rig.strains.put("n1", SLOW);
-        rig.run(15);
-        assertThat(led(rig, "n1")).isLessThan(swamped);
+        assertRelievedDuringAFailover(rig);
     }
 
     @Test
@@ -125,6 +114,15 @@ class StrainTest {
         List<String> holders = rig.replicas.getOrDefault(GroupId.LEDGER, List.of());
         int most = holders.stream().mapToInt(node -> led(rig, node)).max().orElseThrow();
         assertThat(most).isLessThan(192 / 24);
+    }
+
+    private static void assertRelievedDuringAFailover(Rig rig) {
+        rig.down.add("n0");
+        rig.run(5);
+        int swamped = led(rig, "n1");
+        rig.strains.put("n1", SLOW);
+        rig.run(15);
+        assertThat(led(rig, "n1")).isLessThan(swamped);
     }
 
     private static Rig settled(List<Member> members, Strain all) {
