@@ -1,6 +1,8 @@
 package dev.switchyard.client;
 
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.client.internal.Carrier;
+import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.client.internal.Layout;
 import dev.switchyard.client.internal.LeaderDirectory;
 import dev.switchyard.client.internal.Router;
@@ -32,6 +34,7 @@ public final class ClientBuilder {
     private long memoryBytes = defaultMemoryBytes(Runtime.getRuntime().maxMemory());
     private Duration giveUpAfter = Duration.ofMinutes(5);
     private Duration connectTimeout = Duration.ofSeconds(10);
+    private boolean backfill;
 
     ClientBuilder() {}
 
@@ -96,6 +99,15 @@ public final class ClientBuilder {
         return this;
     }
 
+    /**
+     * With true, an event that is too late for its window, and has never counted, is answered {@code ADJUSTED}: it is
+     * billed as an adjustment. Events that are in time count as always.
+     */
+    public ClientBuilder backfill(boolean enabled) {
+        backfill = enabled;
+        return this;
+    }
+
     /** Throws {@link SwitchyardException} if no node answers or the token is refused. */
     public SwitchyardClient connect() {
         if (addresses.isEmpty() || token.isEmpty()) {
@@ -115,7 +127,8 @@ public final class ClientBuilder {
             Layout layout = Bootstrap.layout(rpc, seeds, connectTimeout);
             directory.learn(layout);
             RoutingPolicy policy = RoutingPolicy.forClient(giveUpAfter);
-            Router router = new Router(layout.partitions(), layout.spread(), directory, new RpcCarrier(rpc), policy);
+            Carrier carrier = new RpcCarrier(rpc, backfill ? IngestProtocol.BACKFILL : IngestProtocol.SUBMIT);
+            Router router = new Router(layout.partitions(), layout.spread(), directory, carrier, policy);
             return new RoutingClient(router, memoryBytes, disconnect);
         } catch (RuntimeException e) {
             disconnect.run();

@@ -20,6 +20,6 @@ public record SendResult(
 
     /** Whether an event with this identity is on disk and will count exactly once. */
     public boolean isCounted() {
-        return verdict == Verdict.ACCEPTED || verdict == Verdict.DUPLICATE;
+        return verdict.isCounted();
     }
 }

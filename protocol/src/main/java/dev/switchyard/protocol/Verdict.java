@@ -7,7 +7,9 @@ public enum Verdict {
     DUPLICATE(2),
     TOO_LATE(3),
     TOO_EARLY(4),
-    INVALID(5);
+    INVALID(5),
+    /** Too late for its window, and backfilled: it counts exactly once, in adjustments. */
+    ADJUSTED(6);
 
     private static final Verdict[] BY_CODE = values();
     private final byte code;
@@ -18,6 +20,11 @@ public enum Verdict {
 
     public byte code() {
         return code;
+    }
+
+    /** Whether an event with this identity is on disk and will count exactly once. */
+    public boolean isCounted() {
+        return this == ACCEPTED || this == DUPLICATE || this == ADJUSTED;
     }
 
     public static Verdict of(byte code) {

@@ -85,7 +85,7 @@ final class VerdictCheck {
                 !isLate(time, loggedAtS) && !isEarly(time, loggedAtS) && loggedAtS >= run.asOf.before(span.beginUs());
             case TOO_LATE -> isLate(time, latestS);
             case TOO_EARLY -> isEarly(time, span.beginS() - Run.CLOCK_SLACK_S);
-            case INVALID -> false;
+            case INVALID, ADJUSTED -> false;
             case DUPLICATE, UNKNOWN -> true;
         };
         findings.require(possible, VERDICTS, "%s cannot be right during %s", attempt, span);

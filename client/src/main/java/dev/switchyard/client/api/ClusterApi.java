@@ -114,6 +114,13 @@ public final class ClusterApi {
         return read("/v1/changes" + query, wait, body -> Json.MAPPER.readValue(body, Changes.class));
     }
 
+    /** Waits up to {@code wait} if there are no adjustments after the position. A null tenant means all. */
+    public Adjustments adjustments(long afterPosition, @Nullable String tenant, int limit, Duration wait) {
+        String query = "?after=" + afterPosition + "&limit=" + limit + "&wait=" + wait.toMillis() + "ms"
+                + (tenant == null ? "" : "&tenant=" + escape(tenant));
+        return read("/v1/adjustments" + query, wait, body -> Json.MAPPER.readValue(body, Adjustments.class));
+    }
+
     /** Waits up to {@code wait} for a pending window to turn final. A null tenant means all. */
     public WindowTotals window(Window window, @Nullable String tenant, Duration wait) {
         Map<String, String> filter = tenant == null ? Map.of() : Map.of("tenant", tenant);

@@ -20,6 +20,9 @@ public final class IngestProtocol {
     /** On the peer port only: as {@link #SUBMIT}, but the node passes each run on to its leader. */
     public static final int RELAY = 65;
 
+    /** As {@link #SUBMIT}, but an event that is too late and has never counted becomes an adjustment. */
+    public static final int BACKFILL = 67;
+
     /** How long a node holds a {@link #WATCH} while nothing changes. */
     public static final Duration WATCH_HOLD = Duration.ofSeconds(10);
 

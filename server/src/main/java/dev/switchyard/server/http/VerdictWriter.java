@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class VerdictWriter {
     private static final Bytes OPEN = Bytes.of("{\"results\":[".getBytes(UTF_8));
     private static final Bytes DUPLICATE = Json.encode(new Result("duplicate", null, null, null));
+    private static final Bytes ADJUSTED = Json.encode(new Result("adjusted", null, null, null));
     private static final Bytes UNKNOWN = Json.encode(new Result("unknown", null, null, null));
     private static final int USUAL_BYTES = 58;
     private static final int VERDICTS = Verdict.values().length;
@@ -98,6 +99,7 @@ final class VerdictWriter {
         return switch (judged.verdict(event)) {
             case ACCEPTED -> texts.accepted(judged.loggedAtS(event));
             case DUPLICATE -> DUPLICATE;
+            case ADJUSTED -> ADJUSTED;
             case TOO_LATE -> texts.tooLate;
             case TOO_EARLY -> texts.tooEarly;
             case INVALID -> refused("invalid", judged.problem(event));
@@ -109,7 +111,9 @@ final class VerdictWriter {
         if (counts[Verdict.UNKNOWN.code()] > 0) {
             return judged != null && judged.overloaded() ? 429 : 503;
         }
-        return counts[Verdict.ACCEPTED.code()] + counts[Verdict.DUPLICATE.code()] == count ? 200 : 422;
+        int counted =
+                counts[Verdict.ACCEPTED.code()] + counts[Verdict.DUPLICATE.code()] + counts[Verdict.ADJUSTED.code()];
+        return counted == count ? 200 : 422;
     }
 
     private static Bytes refused(String reason, @Nullable String detail) {

@@ -41,6 +41,7 @@ final class EventsCountOnce {
             case TOO_LATE -> isLate(event, loggedAtS) && mayBeForgotten(known, loggedAtS);
             case TOO_EARLY -> isEarly(event, loggedAtS) && mayBeForgotten(known, loggedAtS);
             case INVALID -> event.identity().tenant().isEmpty();
+            case ADJUSTED -> false;
             case UNKNOWN -> true;
         };
         Violation.unless(holds, "%s at %d for %s, but the log has %s", verdict, loggedAtS, event, known);
