@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.switchyard</groupId>
     <artifactId>switchyard-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>switchyard-system-tests</artifactId>
   <description>Tests on real processes.</description>
@@ -52,22 +52,15 @@
     </dependency>
   </dependencies>
   <properties>
-    <!-- These would take `mvn verify` past 15 minutes on 2 cores, or need more cores. `-Plong` runs them. -->
-    <long.tests>ChaosTest,DemoTest,FullLedgerTest,KafkaSourceTest,OverloadTest,SlowPartitionTest,UpAndDownTest</long.tests>
-    <included.tests>*Test</included.tests>
-    <excluded.tests>${long.tests}</excluded.tests>
+    <!-- Tests tagged "long" would take `mvn verify` past 15 minutes on 2 cores, or need more cores. `-Plong` runs them. -->
+    <tested.tags>!long</tested.tags>
   </properties>
   <build>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <includes>
-            <include>${included.tests}</include>
-          </includes>
-          <excludes>
-            <exclude>${excluded.tests}</exclude>
-          </excludes>
+          <groups>${tested.tags}</groups>
         </configuration>
       </plugin>
     </plugins>
@@ -77,8 +70,7 @@
       <id>long</id>
       <properties>
         <skipTests>false</skipTests>
-        <included.tests>${long.tests}</included.tests>
-        <excluded.tests>none</excluded.tests>
+        <tested.tags>long</tested.tags>
       </properties>
     </profile>
   </profiles>

@@ -3,9 +3,11 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A short seeded set of faults on real processes. `switchyard chaos` with no options runs them all. */
+@Tag("long")
 class ChaosTest {
     @Test
     void everyPromiseHoldsThroughCrashesCutsAndBadDisks() {

@@ -14,8 +14,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("long")
 class FullLedgerTest {
     private static final Settings SETTINGS = new Settings(List.of(2L), 5, 1, 1, 2, 2, 1);
     private static final int TENANTS = 500;

@@ -23,10 +23,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class OverloadTest {
     /** Each has 7 MB in flight: together, over three times what the nodes admit, and more than their heaps hold. */
     private static final int FLOODERS = 60;
