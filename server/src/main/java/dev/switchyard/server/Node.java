@@ -28,6 +28,7 @@ import dev.switchyard.server.partition.WarmUp;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
+import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
@@ -78,6 +79,7 @@ public final class Node implements AutoCloseable {
         lock(config.data());
         Settings settings = config.charter().settings();
         Clock wall = Clock.offset(Clock.systemUTC(), config.clockOffset());
+        MemoryBudget budget = MemoryBudget.ofHeap();
         Tls tls = config.tlsFolder() == null ? null : new Tls(config.tlsFolder());
         // Apart, so that a flood of clients cannot delay heartbeats.
         Network peerNetwork = keep(new Network(Math.min(4, CORES)));
@@ -97,7 +99,8 @@ public final class Node implements AutoCloseable {
         StrainGauge gauge = new StrainGauge();
         watcher.every(1000, gauge::look);
         WarmUp warmUp = new WarmUp();
-        Supplier<Vitals> vitals = () -> new Vitals(disk.isLow(), memory.state(), gauge.strain(), warmUp.isRunning());
+        Supplier<Vitals> vitals = () ->
+                new Vitals(disk.isLow(), memory.state(), gauge.strain(), warmUp.isRunning(), budget.limitsReached());
         ControlPlane control =
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
         CommitSender sender = keep(new CommitSender(ledger));
@@ -123,6 +126,7 @@ public final class Node implements AutoCloseable {
                                 : ledgerService.machine(group, replica, control)));
 
         NodeMetrics metrics = new NodeMetrics();
+        metrics.watch(budget);
         addGauges(metrics, disk, memory, partitions);
         Supplier<List<ReplicaStatus>> statuses =
                 () -> host.replicas().values().stream().map(Replica::status).toList();

@@ -16,6 +16,10 @@ public final class ByteBudget {
         return capacity;
     }
 
+    public long taken() {
+        return capacity - free.get();
+    }
+
     public boolean tryTake(long bytes) {
         return free.getAndUpdate(left -> left >= bytes ? left - bytes : left) >= bytes;
     }

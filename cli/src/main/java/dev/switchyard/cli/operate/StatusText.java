@@ -148,6 +148,11 @@ final class StatusText {
                             Text.count(waiting.groups().size(), "group"),
                             Text.line(waiting.advice())));
         }
+        for (Status.Node node : status.nodes()) {
+            node.limitsReached()
+                    .forEach(limit ->
+                            text.append("\n" + node.name() + " is at its memory limit for " + Text.line(limit) + "\n"));
+        }
         if (status.ledgerFull() != null) {
             text.append("\n" + Text.line(status.ledgerFull()) + "\n");
         }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param memory for identities; null from a release that has no limit
  * @param strain null from a release that does not measure it
  * @param warmingUp whether it is still compiling the code that a partition's leader runs
+ * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
  */
 public record Heartbeat(
         Member member,
@@ -24,7 +25,8 @@ public record Heartbeat(
         boolean diskLow,
         @Nullable Memory memory,
         @Nullable Strain strain,
-        boolean warmingUp) {
+        boolean warmingUp,
+        List<String> limitsReached) {
     /** A move copies a whole log, so few run into a node at once. */
     public static final int MOVES_INTO_A_NODE = 2;
 
@@ -54,6 +56,6 @@ public record Heartbeat(
     /** Of a node with room. */
     public Heartbeat(
             Member member, long wallMs, long configRevision, List<ReplicaStatus> replicas, List<WorkerReport> workers) {
-        this(member, wallMs, configRevision, replicas, workers, false, Memory.SPARE, null, false);
+        this(member, wallMs, configRevision, replicas, workers, false, Memory.SPARE, null, false, List.of());
     }
 }

@@ -110,6 +110,7 @@ public record Status(
      * @param diskLow whether it is so short of disk that it is given no replicas or leaders
      * @param memoryLow whether it is so short of memory for identities that it is given no partitions
      * @param slow whether its leaders have kept senders waiting of late, so that it leads less than its share
+     * @param limitsReached the accounts of its memory budget that were full in the last minute, and who paid
      */
     public record Node(
             String name,
@@ -123,7 +124,8 @@ public record Status(
             int leaders,
             boolean diskLow,
             boolean memoryLow,
-            boolean slow) {}
+            boolean slow,
+            List<String> limitsReached) {}
 
     /** {@code movingTo} is where its replicas are going, while one is being moved. */
     public record Group(

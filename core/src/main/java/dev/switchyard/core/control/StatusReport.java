@@ -221,7 +221,8 @@ public record StatusReport(
                     leaders.getOrDefault(name, 0),
                     census.diskLow(name, nowMs),
                     census.shortOfMemory(name, nowMs),
-                    census.strain(name, nowMs).slowOfLate()));
+                    census.strain(name, nowMs).slowOfLate(),
+                    heard == null ? List.of() : heard.beat().limitsReached()));
         }
         return nodes;
     }

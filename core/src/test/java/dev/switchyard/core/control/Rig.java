@@ -223,7 +223,8 @@ final class Rig {
                                 lowDisks.contains(name),
                                 memories.getOrDefault(name, Heartbeat.Memory.SPARE),
                                 strains.get(name),
-                                warmingUp.contains(name)),
+                                warmingUp.contains(name),
+                                List.of()),
                         nowMs);
                 for (Errand errand : leader.takeErrands(name)) {
                     replicas.compute(

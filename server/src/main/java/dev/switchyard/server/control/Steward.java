@@ -68,7 +68,8 @@ final class Steward {
                 now.diskLow(),
                 now.memory(),
                 now.strain(),
-                now.warmingUp());
+                now.warmingUp(),
+                now.limitsReached());
     }
 
     /** Creates the founding replicas that are missing, unless the cluster knows that this node has run before. */

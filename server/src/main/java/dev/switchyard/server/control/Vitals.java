@@ -1,6 +1,12 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Heartbeat;
+import java.util.List;
 
 /** What a node's {@link Heartbeat} says of its machine. */
-public record Vitals(boolean diskLow, Heartbeat.Memory memory, Heartbeat.Strain strain, boolean warmingUp) {}
+public record Vitals(
+        boolean diskLow,
+        Heartbeat.Memory memory,
+        Heartbeat.Strain strain,
+        boolean warmingUp,
+        List<String> limitsReached) {}

@@ -6,6 +6,7 @@ import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.server.runtime.MemoryBudget;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -71,6 +72,10 @@ public final class NodeMetrics {
                 .help(help)
                 .callback(sink -> sink.call(value.getAsDouble()))
                 .register(registry);
+    }
+
+    public void watch(MemoryBudget budget) {
+        new MemoryMetrics(budget, registry).register();
     }
 
     public void countRequest(String route, int status) {

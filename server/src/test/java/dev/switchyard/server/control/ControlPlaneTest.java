@@ -146,7 +146,8 @@ class ControlPlaneTest {
                 null,
                 () -> 0,
                 List::of,
-                () -> new Vitals(false, Heartbeat.Memory.SPARE, new Heartbeat.Strain(0, false, false), false));
+                () -> new Vitals(
+                        false, Heartbeat.Memory.SPARE, new Heartbeat.Strain(0, false, false), false, List.of()));
         plane.start(new Host());
         return plane;
     }
