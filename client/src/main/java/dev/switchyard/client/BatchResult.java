@@ -19,6 +19,14 @@ public interface BatchResult {
      */
     boolean wasInDoubt(int event);
 
+    /**
+     * Whether a {@code TOO_LATE} event may have counted earlier, since the cluster has forgotten identities with such a
+     * time. If not, it has never counted.
+     */
+    default boolean mayHaveCounted(int event) {
+        return false;
+    }
+
     /** Why the event is {@code INVALID} or {@code UNKNOWN}; otherwise null. */
     @Nullable
     String problem(int event);
@@ -37,6 +45,6 @@ public interface BatchResult {
     default SendResult get(int event) {
         Verdict verdict = verdict(event);
         Instant loggedAt = verdict == Verdict.ACCEPTED ? Instant.ofEpochSecond(loggedAtS(event)) : null;
-        return new SendResult(verdict, loggedAt, wasInDoubt(event), problem(event));
+        return new SendResult(verdict, loggedAt, wasInDoubt(event), problem(event), mayHaveCounted(event));
     }
 }

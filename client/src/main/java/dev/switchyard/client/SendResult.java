@@ -11,12 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param loggedAt the log time at which it was accepted; null for any other verdict
  * @param wasInDoubt whether some attempt got no answer, so that a {@code DUPLICATE} may be of this very event
  * @param problem why it is invalid or unknown
+ * @param mayHaveCounted whether a {@code TOO_LATE} event may have counted earlier; if not, it has never counted
  */
 public record SendResult(
         Verdict verdict,
         @Nullable Instant loggedAt,
         boolean wasInDoubt,
-        @Nullable String problem) {
+        @Nullable String problem,
+        boolean mayHaveCounted) {
+
+    public SendResult(Verdict verdict, @Nullable Instant loggedAt, boolean wasInDoubt, @Nullable String problem) {
+        this(verdict, loggedAt, wasInDoubt, problem, false);
+    }
 
     /** Whether an event with this identity is on disk and will count exactly once. */
     public boolean isCounted() {

@@ -11,6 +11,10 @@ public enum Verdict {
     /** Too late for its window, and backfilled: it counts exactly once, in adjustments. */
     ADJUSTED(6);
 
+    /** The code of a {@code TOO_LATE} event that may have counted: identities with such a time are forgotten. */
+    public static final byte MAY_HAVE_COUNTED = 0x40 | 3;
+
+    private static final int WITHOUT_FLAG = 0x3F;
     private static final Verdict[] BY_CODE = values();
     private final byte code;
 
@@ -28,6 +32,6 @@ public enum Verdict {
     }
 
     public static Verdict of(byte code) {
-        return BY_CODE[code];
+        return BY_CODE[code & WITHOUT_FLAG];
     }
 }

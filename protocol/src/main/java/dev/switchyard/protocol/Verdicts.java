@@ -23,6 +23,10 @@ public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes) {
         return new Verdicts(outcome, 0, new byte[0]);
     }
 
+    public boolean mayHaveCounted(int event) {
+        return outcome == Outcome.JUDGED && codes[event] == Verdict.MAY_HAVE_COUNTED;
+    }
+
     public Verdict get(int event) {
         return outcome == Outcome.JUDGED
                 ? Verdict.of(codes[event])

@@ -108,6 +108,11 @@ final class Delivery implements BatchResult {
     }
 
     @Override
+    public boolean mayHaveCounted(int event) {
+        return codes[slots[event]] == Verdict.MAY_HAVE_COUNTED;
+    }
+
+    @Override
     public @Nullable String problem(int event) {
         return switch (verdict(event)) {
             case INVALID -> refusedLocally.getOrDefault(event, "the node found that it breaks the format or a limit");

@@ -137,6 +137,7 @@ final class Admission {
         long earliest = EventFormat.nanos(logTimeS - settings.latenessS(), 0);
         long latest = EventFormat.nanos(logTimeS + settings.maxFutureS(), 0);
         long latestByRealTime = realTimeMs * 1_000_000 + EventFormat.nanos(settings.maxFutureS(), 0);
+        long forgottenS = identities.forgottenThroughS();
         byte[] codes = new byte[count];
         for (int i = 0; i < count; i++) {
             long time = timesNanos[i];
@@ -152,7 +153,9 @@ final class Admission {
             } else {
                 verdict = Verdict.ACCEPTED;
             }
-            codes[i] = verdict.code();
+            boolean doubtful =
+                    verdict == Verdict.TOO_LATE && Math.floorDiv(time, EventFormat.NANOS_PER_SECOND) <= forgottenS;
+            codes[i] = doubtful ? Verdict.MAY_HAVE_COUNTED : verdict.code();
             inTime[i] = verdict == Verdict.ACCEPTED;
         }
         return codes;

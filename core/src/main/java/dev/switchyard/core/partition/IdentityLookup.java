@@ -8,6 +8,9 @@ public interface IdentityLookup {
      */
     void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found);
 
+    /** An identity whose time is later than this, and that is not found, has never counted. Replicas differ in it. */
+    long forgottenThroughS();
+
     /** Forgets the claims that were never added. */
     void dropClaims();
 }

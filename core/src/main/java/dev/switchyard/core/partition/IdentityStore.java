@@ -12,8 +12,11 @@ public interface IdentityStore extends IdentityLookup {
     /**
      * Adds to the open generation. If these are not the oldest claims, in their order, then another leader wrote them,
      * and all claims are dropped. The argument may be reused afterwards.
+     *
+     * @param earliestS no event of theirs has an earlier time
+     * @param latestS nor a later one
      */
-    void add(Fingerprints identities);
+    void add(Fingerprints identities, long earliestS, long latestS);
 
     /**
      * Closes the open generation, which covers the entries after the previous one's up to this index. It is called

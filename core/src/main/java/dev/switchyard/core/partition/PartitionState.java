@@ -72,7 +72,7 @@ public final class PartitionState {
         rehearsable = false;
         if (valid && entry instanceof Batch batch) {
             rehearsable = batch.events().events().length() >= LEAST_REHEARSED_BYTES;
-            remember(index, batch);
+            remember(index, batch, beforeS - settings.latenessS());
             // Served seconds never outrun log time, so this is also strictly past both horizons in log time.
             long aheadS = Math.max(0, batch.latestS() - beforeS);
             keepThrough = Math.max(keepThrough, served + aheadS + settings.latenessS() + 1);
@@ -86,7 +86,7 @@ public final class PartitionState {
         }
     }
 
-    private void remember(long index, Batch batch) {
+    private void remember(long index, Batch batch, long earliestS) {
         if (!batch.events().events().isEmpty() || !batch.parked().isEmpty()) {
             lastEventsIndex = index;
         }
@@ -99,7 +99,7 @@ public final class PartitionState {
             new BlockReader(batch.events(), reader.names()).fingerprintAll(key, scratch);
             batch.parked().forEach(run -> BlockReader.alone(run.events()).fingerprintAll(key, scratch));
         }
-        identities.add(known == null ? scratch : known);
+        identities.add(known == null ? scratch : known, earliestS, batch.latestS());
     }
 
     private void checkpoint(long index) {

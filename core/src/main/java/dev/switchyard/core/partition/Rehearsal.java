@@ -28,6 +28,11 @@ public final class Rehearsal {
         }
 
         @Override
+        public long forgottenThroughS() {
+            return store.forgottenThroughS();
+        }
+
+        @Override
         public void dropClaims() {}
     }
 

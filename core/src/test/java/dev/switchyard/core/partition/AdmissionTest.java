@@ -42,7 +42,7 @@ class AdmissionTest {
         }
 
         @Override
-        public void add(Fingerprints identities) {
+        public void add(Fingerprints identities, long earliestS, long latestS) {
             all.addAll(RandomEvents.listed(identities));
         }
 
@@ -53,6 +53,11 @@ class AdmissionTest {
                 String identity = listed.get(i);
                 found[i] = all.contains(identity) || (wanted[i] ? !claims.add(identity) : claims.contains(identity));
             }
+        }
+
+        @Override
+        public long forgottenThroughS() {
+            return Long.MIN_VALUE;
         }
 
         @Override

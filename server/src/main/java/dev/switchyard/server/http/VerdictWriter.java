@@ -32,20 +32,28 @@ final class VerdictWriter {
             String status,
             @Nullable Instant loggedAt,
             @Nullable String reason,
-            @Nullable String detail) {}
+            @Nullable String detail,
+            @Nullable Boolean mayHaveCounted) {
+        Result(String status, @Nullable Instant loggedAt, @Nullable String reason, @Nullable String detail) {
+            this(status, loggedAt, reason, detail, null);
+        }
+    }
 
     private record Accepted(long loggedAtS, Bytes json) {}
 
     /** The texts that all of a node's requests share. */
     static final class Texts {
         private final Bytes tooLate;
+        private final Bytes mayHaveCounted;
         private final Bytes tooEarly;
         /** By the parity of the second: the partitions of one batch are often a tick apart. Races are harmless. */
         private final @Nullable Accepted[] accepted = new Accepted[2];
 
         Texts(Settings settings) {
-            tooLate = refused(
-                    "too_late", "the time is over " + Durations.format(settings.latenessS()) + " behind log time");
+            String late = "the time is over " + Durations.format(settings.latenessS()) + " behind log time";
+            tooLate = refused("too_late", late);
+            mayHaveCounted = Json.encode(
+                    new Result("refused", null, "too_late", late + ", and identities that old are forgotten", true));
             tooEarly = refused(
                     "too_early", "the time is over " + Durations.format(settings.maxFutureS()) + " ahead of log time");
         }
@@ -100,7 +108,7 @@ final class VerdictWriter {
             case ACCEPTED -> texts.accepted(judged.loggedAtS(event));
             case DUPLICATE -> DUPLICATE;
             case ADJUSTED -> ADJUSTED;
-            case TOO_LATE -> texts.tooLate;
+            case TOO_LATE -> judged.mayHaveCounted(event) ? texts.mayHaveCounted : texts.tooLate;
             case TOO_EARLY -> texts.tooEarly;
             case INVALID -> refused("invalid", judged.problem(event));
             case UNKNOWN -> UNKNOWN;

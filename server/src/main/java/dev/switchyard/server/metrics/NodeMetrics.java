@@ -115,7 +115,7 @@ public final class NodeMetrics {
         }
         int[] counts = new int[events.size()];
         for (byte code : verdicts.codes()) {
-            counts[code]++;
+            counts[Verdict.of(code).code()]++;
         }
         add(events, counts);
         return verdicts;

@@ -12,18 +12,21 @@ import java.util.Set;
 public final class MemoryIdentities implements IdentityStore {
     private record Print(long high, long low) {}
 
-    private record Generation(long lastIndex, long keepThrough, Set<Print> prints) {}
+    private record Generation(long lastIndex, long keepThrough, long latestS, Set<Print> prints) {}
 
     private final List<Generation> closed = new ArrayList<>();
     private final Set<Print> claims = new LinkedHashSet<>();
     private Set<Print> open = new HashSet<>();
     private long coveredIndex = -1;
+    private long openLatestS = Long.MIN_VALUE;
+    private long forgottenThroughS = Long.MIN_VALUE;
 
     /** What a snapshot at that index holds; or, for a later index, what a restart finds on disk. */
     MemoryIdentities through(long index) {
         MemoryIdentities copy = new MemoryIdentities();
         closed.stream().filter(generation -> generation.lastIndex <= index).forEach(copy.closed::add);
         copy.coveredIndex = Math.min(index, coveredIndex);
+        copy.forgottenThroughS = forgottenThroughS;
         return copy;
     }
 
@@ -33,7 +36,8 @@ public final class MemoryIdentities implements IdentityStore {
     }
 
     @Override
-    public void add(Fingerprints identities) {
+    public void add(Fingerprints identities, long earliestS, long latestS) {
+        openLatestS = Math.max(openLatestS, latestS);
         for (int i = 0; i < identities.size(); i++) {
             Print print = new Print(identities.high(i), identities.low(i));
             if (!claims.isEmpty() && claims.iterator().next().equals(print)) {
@@ -59,6 +63,11 @@ public final class MemoryIdentities implements IdentityStore {
     }
 
     @Override
+    public long forgottenThroughS() {
+        return forgottenThroughS;
+    }
+
+    @Override
     public void dropClaims() {
         claims.clear();
     }
@@ -66,7 +75,8 @@ public final class MemoryIdentities implements IdentityStore {
     @Override
     public void closeGeneration(long index, long keepThrough) {
         if (!covers(index)) {
-            closed.add(new Generation(index, keepThrough, open));
+            closed.add(new Generation(index, keepThrough, openLatestS, open));
+            openLatestS = Long.MIN_VALUE;
             open = new HashSet<>();
             coveredIndex = index;
         }
@@ -74,6 +84,11 @@ public final class MemoryIdentities implements IdentityStore {
 
     @Override
     public void forget(long served) {
+        for (Generation generation : closed) {
+            if (generation.keepThrough < served && !generation.prints.isEmpty()) {
+                forgottenThroughS = Math.max(forgottenThroughS, generation.latestS);
+            }
+        }
         closed.removeIf(generation -> generation.keepThrough < served);
     }
 }

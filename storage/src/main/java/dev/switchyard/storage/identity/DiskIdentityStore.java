@@ -116,7 +116,16 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     }
 
     @Override
-    public void add(Fingerprints identities) {
+    public long forgottenThroughS() {
+        return forgottenThrough < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+
+    @Override
+    public void add(Fingerprints identities, long earliestS, long latestS) {
+        add(identities);
+    }
+
+    void add(Fingerprints identities) {
         requireOpen();
         index.tend();
         int from = 0;

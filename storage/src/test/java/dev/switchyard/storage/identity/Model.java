@@ -39,7 +39,7 @@ final class Model {
 
     static void apply(Entry entry, IdentityStore store) {
         if (!store.covers(entry.index())) {
-            store.add(fingerprints(entry.ids()));
+            store.add(fingerprints(entry.ids()), 0, 0);
         }
         if (entry.closes()) {
             store.closeGeneration(entry.index(), entry.keepThrough());

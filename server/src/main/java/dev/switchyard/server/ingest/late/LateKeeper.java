@@ -85,7 +85,7 @@ public final class LateKeeper implements AutoCloseable {
     private CompletableFuture<Verdicts> keep(Bytes events, Verdicts verdicts) {
         int count = 0;
         for (byte code : verdicts.codes()) {
-            count += code == Verdict.TOO_LATE.code() ? 1 : 0;
+            count += Verdict.of(code) == Verdict.TOO_LATE ? 1 : 0;
         }
         if (count == 0 || queuedBytes.get() > MAX_QUEUED_BYTES) {
             skipped.addAndGet(count);
