@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.switchyard</groupId>
+      <artifactId>switchyard-job-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.switchyard</groupId>
       <artifactId>switchyard-client</artifactId>
       <version>${project.version}</version>
     </dependency>

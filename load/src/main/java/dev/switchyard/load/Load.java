@@ -84,6 +84,7 @@ public final class Load implements AutoCloseable {
                         endpoints,
                         population,
                         plan.connections(),
+                        plan.gzippedShare,
                         Math.max(1, plan.threads()),
                         verifier.violations()::add);
         traffic = new Traffic(sender, verifier, stopwatches);

@@ -16,6 +16,7 @@ public final class LoadPlan {
     Via via = Via.CLIENT;
     double eventsPerS;
     double burst = 1;
+    double gzippedShare;
     int readsPerS;
     Duration recheckEvery = Duration.ofSeconds(1);
     private int threads = -1;
@@ -65,6 +66,13 @@ public final class LoadPlan {
         return this;
     }
 
+    /** The share of HTTP requests that are gzipped, from 0 to 1. */
+    public LoadPlan gzipped(double share) {
+        Shape.require(share >= 0 && share <= 1, "a share must be from 0% to 100%");
+        gzippedShare = share;
+        return this;
+    }
+
     /** HTTP connections. */
     public LoadPlan connections(int count) {
         Shape.require(count >= 1 && count <= 50_000, "connections must be 1 to 50,000");
@@ -99,7 +107,7 @@ public final class LoadPlan {
             return threads;
         }
         int most = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
-        return eventsPerS == 0 ? most : (int) Math.min(most, Math.ceil(eventsPerS / 1e6));
+        return eventsPerS == 0 ? most : (int) Math.min(most, Math.ceil(eventsPerS / 500_000));
     }
 
     public int connections() {

@@ -9,9 +9,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code bench} reports. Rate and cost are those with two versions live; latencies span both phases.
+ * What {@code bench} reports. Rate and cost are those with two versions live; latencies span all phases.
  *
  * @param ackGapMs the longest time without an ack, through the ramp step and any kill
+ * @param shadow a guarded ramp before its first step
+ * @param idleCores what the cluster used after the load had ended
  * @param notes how the run differs from production
  */
 record BenchResult(
@@ -24,7 +26,9 @@ record BenchResult(
         boolean exact,
         long ackGapMs,
         Phase oneVersion,
+        @Nullable Phase shadow,
         Phase twoVersions,
+        double idleCores,
         Figures whole,
         ResourceMeter.Memory memory,
         LoadReport check,
@@ -39,7 +43,8 @@ record BenchResult(
             @JsonProperty("nodes_cpu_s_per_million") double nodesCpuSPerMillion,
             @JsonProperty("workers_cpu_s_per_million") double workersCpuSPerMillion,
             @JsonProperty("generator_cpu_s_per_million") double generatorCpuSPerMillion,
-            double cores) {
+            double cores,
+            long diskBytesPerEvent) {
         static Phase of(Figures figures, ResourceMeter.Cpu cpu) {
             double millions = Math.max(1, figures.events()) / 1e6;
             return new Phase(
@@ -49,7 +54,8 @@ record BenchResult(
                     round(cpu.nodesS() / millions),
                     round(cpu.workersS() / millions),
                     round(cpu.generatorS() / millions),
-                    round(cpu.clusterS() / figures.seconds()));
+                    round(cpu.clusterS() / figures.seconds()),
+                    cpu.writtenBytes() / Math.max(1, figures.events()));
         }
 
         private static double round(double value) {
@@ -65,13 +71,16 @@ record BenchResult(
                     nodesCpuSPerMillion,
                     workersCpuSPerMillion,
                     cores,
+                    diskBytesPerEvent,
                     generatorCpuSPerMillion);
         }
     }
 
     static BenchResult of(
             Phase one,
+            @Nullable Phase shadow,
             Phase two,
+            double idleCores,
             Figures whole,
             ResourceMeter.Memory memory,
             LoadReport check,
@@ -89,7 +98,9 @@ record BenchResult(
                 check.exact(),
                 whole.ackGapMs(),
                 one,
+                shadow,
                 two,
+                Phase.round(idleCores),
                 whole,
                 memory,
                 check,
@@ -99,8 +110,19 @@ record BenchResult(
 
     String text() {
         Table phases = new Table(
-                "PHASE", "SECONDS", "EVENTS/S", "CPU-S/MILLION", "NODES", "WORKERS", "CORES BUSY", "GENERATOR");
+                "PHASE",
+                "SECONDS",
+                "EVENTS/S",
+                "CPU-S/MILLION",
+                "NODES",
+                "WORKERS",
+                "CORES BUSY",
+                "DISK B/EVENT",
+                "GENERATOR");
         oneVersion.addTo(phases, "one version");
+        if (shadow != null) {
+            shadow.addTo(phases, "in shadow");
+        }
         twoVersions.addTo(phases, "two versions");
         return String.join(
                 "\n",
@@ -109,6 +131,7 @@ record BenchResult(
                 "The longest gap in acks was " + ackGapMs + " ms.",
                 "Resident memory: nodes %d MiB, workers %d MiB, generator %d MiB."
                         .formatted(memory.nodesMib(), memory.workersMib(), memory.generatorMib()),
+                "Idle: " + idleCores + " cores. The most threads of a node: " + memory.mostThreadsOfANode() + ".",
                 "",
                 String.join("\n", notes),
                 "",

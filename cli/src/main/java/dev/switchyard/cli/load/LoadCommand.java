@@ -68,7 +68,7 @@ public final class LoadCommand implements Subcommand {
     private Duration every = Duration.ofSeconds(10);
 
     @Mixin
-    private LoadOptions options = new LoadOptions();
+    private LoadOptions options = new LoadOptions(NamedLoad.BARE);
 
     @Mixin
     private Output out = new Output();

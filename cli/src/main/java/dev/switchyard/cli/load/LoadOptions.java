@@ -1,5 +1,7 @@
 package dev.switchyard.cli.load;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.switchyard.cli.Failure;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.generate.Shape;
@@ -14,17 +16,32 @@ import picocli.CommandLine.Option;
 
 /** The options for what is sent and how, shared by {@code bench} and {@code load}. */
 final class LoadOptions {
-    @Option(names = "--via", paramLabel = "client|http", description = "The Java client (default), or JSON over HTTP.")
-    LoadPlan.Via via = LoadPlan.Via.CLIENT;
+    private final NamedLoad usual;
 
-    @Option(names = "--rate", paramLabel = "EVENTS_PER_S", description = "Open loop at this rate. Default: flat out.")
-    long rate;
+    @Option(
+            names = "--load",
+            paramLabel = "NAME",
+            description = "meterline (default for bench), small-senders, huge-tenant or bare (default for load)."
+                    + " It sets the defaults of the other options.")
+    private @Nullable String name;
+
+    @Option(names = "--via", paramLabel = "client|http", description = "The Java client, or JSON over HTTP.")
+    private LoadPlan.@Nullable Via via;
+
+    @Option(names = "--rate", paramLabel = "EVENTS_PER_S", description = "Open loop at this rate; 0 is flat out.")
+    private @Nullable Long rate;
+
+    @Option(names = "--sources", paramLabel = "N", description = "How many sources send.")
+    private @Nullable Integer sources;
+
+    @Option(names = "--gzipped", paramLabel = "PERCENT", description = "Requests that are gzipped.")
+    private @Nullable Double gzipped;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
     private long seed = 1;
 
-    @Option(names = "--tenants", paramLabel = "N", description = "Zipf-distributed. Default: 40000.")
-    private int tenants = 40_000;
+    @Option(names = "--tenants", paramLabel = "N", description = "Zipf-distributed.")
+    private @Nullable Integer tenants;
 
     @Option(names = "--meters", paramLabel = "N", description = "For each tenant, 1 to 8. Default: 4.")
     private int meters = 4;
@@ -32,8 +49,8 @@ final class LoadOptions {
     @Option(names = "--resent", paramLabel = "PERCENT", description = "Events sent twice. Default: 1.")
     private double resent = 1;
 
-    @Option(names = "--late", paramLabel = "PERCENT", description = "Events from the past. Default: 2.")
-    private double late = 2;
+    @Option(names = "--late", paramLabel = "PERCENT", description = "Events from the past.")
+    private @Nullable Double late;
 
     @Option(names = "--early", paramLabel = "PERCENT", description = "Events from the future. Default: 0.")
     private double early;
@@ -42,34 +59,31 @@ final class LoadOptions {
     private double stray;
 
     @Option(names = "--huge", paramLabel = "PERCENT", description = "The largest tenant's share of all events.")
-    private double huge;
+    private @Nullable Double huge;
 
     @Option(
             names = "--burst",
             paramLabel = "FACTOR",
             description = "Multiplies --rate for 3 s at the top of each minute.")
-    private double burst = 1;
+    private @Nullable Double burst;
 
     @Option(names = "--skew", paramLabel = "TIME", description = "The sources' clocks are off by up to this much.")
     private Duration skew = Duration.ZERO;
 
     @Option(names = "--decimals", paramLabel = "N", description = "Digits after the point in values, 0 to 6.")
-    private int decimals;
+    private @Nullable Integer decimals;
 
     @Option(names = "--batch", paramLabel = "N|LOW-HIGH", description = "Events in a request. Default: by the rate.")
     private @Nullable String batch;
 
-    @Option(names = "--connections", paramLabel = "N", description = "With --via http. Default: 256.")
-    private int connections = 256;
+    @Option(names = "--connections", paramLabel = "N", description = "With --via http.")
+    private @Nullable Integer connections;
 
     @Option(names = "--threads", paramLabel = "N", description = "Generator threads. Default: 1 to 4.")
     private @Nullable Integer threads;
 
-    @Option(
-            names = "--reads",
-            paramLabel = "PER_S",
-            description = "More reads of single tenants, to time them. Default: 0.")
-    private int reads;
+    @Option(names = "--reads", paramLabel = "PER_S", description = "More reads of single tenants, to time them.")
+    private @Nullable Integer reads;
 
     @Option(
             names = "--recheck",
@@ -77,25 +91,75 @@ final class LoadOptions {
             description = "How often all rows of an amended window are read again. Default: 10s.")
     private Duration recheck = Duration.ofSeconds(10);
 
+    LoadOptions(NamedLoad usual) {
+        this.usual = usual;
+    }
+
+    NamedLoad named() {
+        return name == null ? usual : NamedLoad.parse(name);
+    }
+
+    LoadPlan.Via via() {
+        return requireNonNullElse(via, named().via);
+    }
+
+    long rate() {
+        return requireNonNullElse(rate, named().rate);
+    }
+
+    private int tenants() {
+        return requireNonNullElse(tenants, named().tenants);
+    }
+
+    private int sources() {
+        return requireNonNullElse(sources, named().sources);
+    }
+
+    private double late() {
+        return requireNonNullElse(late, named().late());
+    }
+
+    private double huge() {
+        return requireNonNullElse(huge, named().huge());
+    }
+
+    private double burst() {
+        return requireNonNullElse(burst, named().burst());
+    }
+
+    private double gzipped() {
+        return requireNonNullElse(gzipped, named().gzipped());
+    }
+
+    private int decimals() {
+        return requireNonNullElse(decimals, named().decimals());
+    }
+
+    private int reads() {
+        return requireNonNullElse(reads, named().readsPerS());
+    }
+
     /** @param more the command's own part of the shape and of the plan */
     LoadPlan plan(Function<Shape, LoadPlan> more) {
         try {
-            Shape.require(burst == 1 || rate > 0, "--burst needs --rate");
-            Shape.require(late + early + stray <= 100, "--late, --early and --stray add up to more than 100");
+            Shape.require(burst() == 1 || rate() > 0, "--burst needs --rate");
+            Shape.require(late() + early + stray <= 100, "--late, --early and --stray add up to more than 100");
             LoadPlan plan = more.apply(shape())
-                    .via(via)
-                    .rate((double) rate)
-                    .burst(burst)
-                    .reads(reads)
-                    .connections(connections)
+                    .via(via())
+                    .rate((double) rate())
+                    .burst(burst())
+                    .gzipped(gzipped() / 100)
+                    .reads(reads())
+                    .connections(requireNonNullElse(connections, named().connections()))
                     .recheckEvery(recheck);
             if (threads != null) {
                 Shape.require(threads > 0, "--threads must be at least 1");
                 plan.threads(threads);
             }
-            if (batch != null) {
-                Shape.require(batch.matches("\\d{1,9}(-\\d{1,9})?"), "--batch is a number, or a range such as 1-100");
-                String[] ends = batch.split("-", -1);
+            String sizes = batch != null ? batch : named().batch();
+            if (sizes != null) {
+                Shape.require(sizes.matches("\\d{1,9}(-\\d{1,9})?"), "--batch is a number, or a range such as 1-100");
+                String[] ends = sizes.split("-", -1);
                 plan.batch(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]));
             }
             return plan;
@@ -107,34 +171,42 @@ final class LoadOptions {
     private Shape shape() {
         return new Shape()
                 .seed(seed)
-                .tenants(tenants)
+                .tenants(tenants())
+                .fields(named().fields)
+                .sources(sources())
                 .meters(meters)
                 .resent(resent / 100)
-                .late(late / 100)
+                .late(late() / 100)
                 .early(early / 100)
                 .stray(stray / 100)
-                .huge(huge / 100)
+                .huge(huge() / 100)
                 .skew(skew)
-                .decimals(decimals);
+                .decimals(decimals());
     }
 
     /** What a run was made with, for its report. */
     Map<String, Object> describe(LoadPlan plan) {
         Map<String, Object> all = new LinkedHashMap<>();
-        all.put("via", via.name().toLowerCase(Locale.ROOT));
-        all.put("rate", rate == 0 ? "flat out" : rate);
+        all.put("name", named().toString());
+        all.put("via", via().name().toLowerCase(Locale.ROOT));
+        all.put("rate", rate() == 0 ? "flat out" : rate());
         all.put("seed", seed);
-        all.put("tenants", tenants);
+        all.put("tenants", tenants());
+        all.put("sources", sources());
         all.put("meters", meters);
-        all.put("percent", Map.of("resent", resent, "late", late, "early", early, "stray", stray, "huge", huge));
-        all.put("burst", burst);
-        all.put("reads_per_s", reads);
+        all.put(
+                "percent",
+                Map.of(
+                        "resent", resent, "late", late(), "early", early, "stray", stray, "huge", huge(), "gzipped",
+                        gzipped()));
+        all.put("burst", burst());
+        all.put("reads_per_s", reads());
         all.put("skew_ms", skew.toMillis());
-        all.put("decimals", decimals);
+        all.put("decimals", decimals());
         all.put("threads", plan.threads());
         all.put("batch", List.of(plan.fewestInBatch(), plan.mostInBatch()));
-        if (via == LoadPlan.Via.HTTP) {
-            all.put("connections", connections);
+        if (via() == LoadPlan.Via.HTTP) {
+            all.put("connections", plan.connections());
         }
         return all;
     }

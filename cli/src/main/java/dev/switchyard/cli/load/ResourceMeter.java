@@ -9,16 +9,22 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The CPU time and memory of a local cluster's processes. */
+/** The CPU time, disk writes and memory of a local cluster's processes. */
 final class ResourceMeter {
     private final LocalCluster cluster;
     /** By pid, and kept after a node's death. */
     private final Map<Long, Duration> nodeCpu = new HashMap<>();
 
-    /** User and kernel time. The generator is this process. */
-    record Cpu(double nodesS, double workersS, double generatorS) {
+    private final Map<Long, Long> nodeWrites = new HashMap<>();
+
+    /** User and kernel time, and what the nodes sent to disk. The generator is this process. */
+    record Cpu(double nodesS, double workersS, double generatorS, long writtenBytes) {
         Cpu since(Cpu start) {
-            return new Cpu(nodesS - start.nodesS, workersS - start.workersS, generatorS - start.generatorS);
+            return new Cpu(
+                    nodesS - start.nodesS,
+                    workersS - start.workersS,
+                    generatorS - start.generatorS,
+                    writtenBytes - start.writtenBytes);
         }
 
         double clusterS() {
@@ -27,7 +33,7 @@ final class ResourceMeter {
     }
 
     /** Resident memory, summed over the processes of each kind. */
-    record Memory(long nodesMib, long workersMib, long generatorMib) {}
+    record Memory(long nodesMib, long workersMib, long generatorMib, long mostThreadsOfANode) {}
 
     ResourceMeter(LocalCluster cluster) {
         this.cluster = cluster;
@@ -37,14 +43,22 @@ final class ResourceMeter {
         nodes().forEach(node -> node.info().totalCpuDuration().ifPresent(time -> nodeCpu.put(node.pid(), time)));
         double nodesS = seconds(nodeCpu.values().stream().reduce(Duration.ZERO, Duration::plus));
         Duration own = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
-        return new Cpu(nodesS, seconds(cluster.cpuTime()) - nodesS, seconds(own));
+        return new Cpu(nodesS, seconds(cluster.cpuTime()) - nodesS, seconds(own), writtenBytes());
     }
 
     Memory memory() {
         return new Memory(
                 residentMib(nodes()),
                 residentMib(nodes().flatMap(ProcessHandle::descendants)),
-                residentMib(Stream.of(ProcessHandle.current())));
+                residentMib(Stream.of(ProcessHandle.current())),
+                nodes().mapToLong(node -> field(node, "status", "Threads:"))
+                        .max()
+                        .orElse(0));
+    }
+
+    private long writtenBytes() {
+        nodes().forEach(node -> nodeWrites.merge(node.pid(), field(node, "io", "write_bytes:"), Math::max));
+        return nodeWrites.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private Stream<ProcessHandle> nodes() {
@@ -58,13 +72,16 @@ final class ResourceMeter {
     }
 
     private static long residentMib(Stream<ProcessHandle> processes) {
-        return processes.mapToLong(ResourceMeter::residentKib).sum() >> 10;
+        return processes
+                        .mapToLong(process -> field(process, "status", "VmRSS:"))
+                        .sum()
+                >> 10;
     }
 
-    private static long residentKib(ProcessHandle process) {
+    private static long field(ProcessHandle process, String file, String name) {
         try {
-            return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
-                    .filter(line -> line.startsWith("VmRSS:"))
+            return Files.readAllLines(Path.of("/proc/" + process.pid() + "/" + file)).stream()
+                    .filter(line -> line.startsWith(name))
                     .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
                     .sum();
         } catch (IOException e) {

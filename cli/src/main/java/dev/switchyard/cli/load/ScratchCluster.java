@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster in a new folder. It is stopped and deleted when closed, and when this process is interrupted. */
@@ -53,6 +54,11 @@ final class ScratchCluster implements AutoCloseable {
     // Starts take turns with removal, or an interrupt could leave a node running.
     synchronized void up(ClusterSpec spec) {
         nodes.up(spec);
+        api = new ClusterApi(nodes.endpoint());
+    }
+
+    synchronized void up(Launcher launcher, List<Object> options) throws IOException, InterruptedException {
+        launcher.run(Stream.concat(Stream.of("up"), options.stream()).toArray());
         api = new ClusterApi(nodes.endpoint());
     }
 

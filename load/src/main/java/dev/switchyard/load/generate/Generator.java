@@ -30,7 +30,7 @@ public final class Generator {
         Shape.require(unusualShare <= 1, "late, early, stray and boundary events add up to more than 100%");
         SplittableRandom root = new SplittableRandom(shape.seed);
         sourceSkewMs =
-                root.longs(Population.SOURCES, -shape.skewMs, shape.skewMs + 1).toArray();
+                root.longs(shape.sources, -shape.skewMs, shape.skewMs + 1).toArray();
         random = Stream.generate(root::split).limit(stream + 1L).toList().get(stream);
     }
 
@@ -41,7 +41,8 @@ public final class Generator {
                 resend(batch, event, nowMs);
             } else {
                 create(batch, event);
-                batch.timeMs[event] = timeMs(nowMs + sourceSkewMs[batch.series[event] % Population.SOURCES]);
+                batch.timeMs[event] =
+                        timeMs(nowMs + sourceSkewMs[population.source(batch.series[event], batch.idHigh[event])]);
             }
             batch.answer(event, Verdict.UNKNOWN, 0);
             batch.inDoubt[event] = false;

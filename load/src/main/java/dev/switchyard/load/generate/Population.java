@@ -2,10 +2,12 @@ package dev.switchyard.load.generate;
 
 import dev.switchyard.protocol.Partitioner;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** The tenants and meters of a load. A series is one meter of one tenant, numbered tenant by tenant. */
 public final class Population {
@@ -18,10 +20,11 @@ public final class Population {
             "tokens_out",
             "queries",
             "gpu_millis");
-    public static final int SOURCES = 16;
 
     private final List<String> tenants = new ArrayList<>();
     private final Map<String, Integer> ranks = new HashMap<>();
+    private final List<String> sources;
+    private final Shape.Fields fields;
     private final int[] buckets;
     private final String prefix;
     private final int meters;
@@ -33,6 +36,10 @@ public final class Population {
     public Population(Shape shape) {
         prefix = shape.prefix + "-";
         meters = shape.meters;
+        fields = shape.fields;
+        sources = IntStream.range(0, shape.sources)
+                .mapToObj(number -> "edge-" + number)
+                .toList();
         decimals = shape.decimals;
         firstBucket = shape.firstBucket;
         lastBucket = shape.lastBucket;
@@ -74,8 +81,27 @@ public final class Population {
         return METERS.get(series % meters);
     }
 
-    public String source(int series) {
-        return "edge-" + series % SOURCES;
+    /** The number of an event's source. */
+    public int source(int series, long idHigh) {
+        return fields == Shape.Fields.BARE
+                ? series % sources.size()
+                : (int) (((idHigh >>> 32) * sources.size()) >>> 32);
+    }
+
+    public List<String> sources() {
+        return sources;
+    }
+
+    public List<String> tenants() {
+        return Collections.unmodifiableList(tenants);
+    }
+
+    public List<String> meterNames() {
+        return METERS.subList(0, meters);
+    }
+
+    public Shape.Fields fields() {
+        return fields;
     }
 
     public int bucket(int series) {

@@ -19,6 +19,29 @@ public final class Shape {
     double boundaryShare;
     long skewMs;
     int decimals;
+    Fields fields = Fields.BARE;
+    int sources = 16;
+
+    /** What an event carries beside its amount. */
+    public enum Fields {
+        /** A UUID, and one source for each series. Through the Java client it has no {@code data}. */
+        BARE,
+        /** Four more fields in {@code data}, UUIDs and text ids, and any source. */
+        REGULAR,
+        /** Likewise, but over HTTP each source has its own fields, order and spacing. */
+        VARYING
+    }
+
+    public Shape fields(Fields kind) {
+        fields = kind;
+        return this;
+    }
+
+    public Shape sources(int count) {
+        require(count >= 1 && count <= 1_000_000, "sources must be 1 to 1,000,000");
+        sources = count;
+        return this;
+    }
 
     public Shape seed(long newSeed) {
         seed = newSeed;

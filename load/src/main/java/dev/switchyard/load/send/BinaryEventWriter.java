@@ -2,7 +2,6 @@ package dev.switchyard.load.send;
 
 import dev.switchyard.client.EventBatch;
 import dev.switchyard.load.generate.Batch;
-import dev.switchyard.load.generate.Population;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
@@ -11,44 +10,39 @@ import dev.switchyard.protocol.EventFormat;
 final class BinaryEventWriter {
     private static final int MAX_NAMES_BYTES = 256;
 
-    private final SeriesBytes names;
+    private final NameTable.OfLoad names;
     private final int decimals;
     private final byte[] series = new byte[MAX_NAMES_BYTES];
     private final Encoder out = new Encoder();
     private final Amount amount = new Amount();
     private final EventBatch events = new EventBatch();
 
-    /** @param names from {@link #names} */
-    BinaryEventWriter(SeriesBytes names, int decimals) {
+    BinaryEventWriter(NameTable.OfLoad names) {
         this.names = names;
-        this.decimals = decimals;
-    }
-
-    static SeriesBytes names(Population population) {
-        return new SeriesBytes(
-                population,
-                series -> new Encoder()
-                        .putString(population.tenant(series))
-                        .bytes()
-                        .copy(),
-                series -> new Encoder()
-                        .putString(population.meter(series))
-                        .putString(population.source(series))
-                        .bytes()
-                        .copy());
+        decimals = names.population().decimals();
     }
 
     /** The result is valid until the next call. */
     EventBatch write(Batch batch) {
         out.truncate(0);
         for (int event = 0; event < batch.size; event++) {
-            out.putFixed(batch.timeMs[event] * 1_000_000)
-                    .putRaw(series, 0, names.write(batch.series[event], series, 0));
+            int number = batch.series[event];
+            int meters = names.population().meters();
+            int end = put(names.tenants(), number / meters, 0);
+            end = put(names.meters(), number % meters, end);
+            end = put(names.sources(), names.population().source(number, batch.idHigh[event]), end);
+            out.putFixed(batch.timeMs[event] * 1_000_000).putRaw(series, 0, end);
             EventFormat.writeId(out, batch.idHigh[event], batch.idLow[event]);
             amount.set(batch.units[event], decimals).write(out);
             out.putVarint(0);
         }
         events.clear();
         return events.addEncoded(out.bytes());
+    }
+
+    /** A load's names are short enough for a length of one byte. */
+    private int put(NameTable table, int number, int at) {
+        series[at] = (byte) table.length(number);
+        return table.write(number, series, at + 1);
     }
 }

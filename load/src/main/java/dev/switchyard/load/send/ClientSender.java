@@ -1,11 +1,14 @@
 package dev.switchyard.load.send;
 
 import dev.switchyard.client.ClientBuilder;
+import dev.switchyard.client.EventBatch;
 import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.load.generate.Batch;
 import dev.switchyard.load.generate.Population;
+import dev.switchyard.load.generate.Shape;
 import java.time.Duration;
+import java.util.function.Function;
 
 /** Sends through the Java client. */
 public final class ClientSender implements Sender {
@@ -13,18 +16,20 @@ public final class ClientSender implements Sender {
     private static final long FLAT_OUT_BYTES = 64L << 20;
 
     private final SwitchyardClient client;
-    private final ThreadLocal<BinaryEventWriter> writers;
+    private final ThreadLocal<Function<Batch, EventBatch>> writers;
 
     public ClientSender(Endpoints endpoints, Population population, boolean flatOut) {
-        SeriesBytes names = BinaryEventWriter.names(population);
-        writers = ThreadLocal.withInitial(() -> new BinaryEventWriter(names, population.decimals()));
+        NameTable.OfLoad names = new NameTable.OfLoad(population);
+        writers = ThreadLocal.withInitial(() -> population.fields() == Shape.Fields.BARE
+                ? new BinaryEventWriter(names)::write
+                : new UsageEventWriter(population)::write);
         ClientBuilder builder = SwitchyardClient.builder().endpoints(endpoints).giveUpAfter(Duration.ofDays(1));
         client = (flatOut ? builder.memoryBytes(FLAT_OUT_BYTES) : builder).connect();
     }
 
     @Override
     public void send(Batch batch, Runnable done) throws InterruptedException {
-        client.send(writers.get().write(batch)).thenAccept(result -> {
+        client.send(writers.get().apply(batch)).thenAccept(result -> {
             for (int i = 0; i < batch.size; i++) {
                 batch.answer(i, result.verdict(i), result.loggedAtS(i));
                 batch.inDoubt[i] = result.wasInDoubt(i);

@@ -1,24 +1,29 @@
 package dev.switchyard.load.send;
 
 import dev.switchyard.load.generate.Batch;
+import dev.switchyard.load.generate.Details;
 import dev.switchyard.load.generate.Population;
+import dev.switchyard.load.generate.Shape;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdict;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.List;
 
-/** Writes events as CloudEvents of about 240 bytes, with no object for each. One thread uses it. */
+/** Writes events as CloudEvents of about 250 bytes, with no object for each. One thread uses it. */
 final class CloudEventWriter {
-    private static final byte[] OPENING =
-            ascii("{\"specversion\":\"1.0\",\"id\":\"00000000-0000-0000-0000-000000000000");
-    private static final byte[] BEFORE_VALUE =
-            ascii("Z\",\"datacontenttype\":\"application/json\",\"data\":{\"region\":\"eu-west-1\",\"value\":");
+    private static final NameTable REGIONS = new NameTable(Details.REGIONS);
+    private static final NameTable SKUS = new NameTable(Details.SKUS);
+    private static final NameTable BOOLEANS = new NameTable(List.of("false", "true"));
+    private static final byte[] NIL_UUID = ascii("00000000-0000-0000-0000-000000000000");
     private static final byte[] HEX = ascii("0123456789abcdef");
-    private static final int MAX_EVENT_BYTES = 400;
+    private static final int MAX_EVENT_BYTES = 512;
     private static final int SECONDS_CACHED = 4096;
 
-    private final SeriesBytes names;
+    private final NameTable.OfLoad names;
+    private final Population population;
+    private final EventTemplate[] templates;
     private final int decimals;
     private final long unitsInOne;
     private final long[] cachedSeconds = new long[SECONDS_CACHED];
@@ -26,20 +31,12 @@ final class CloudEventWriter {
     private byte[] out = new byte[0];
     private int at;
 
-    /** @param names from {@link #names} */
-    CloudEventWriter(SeriesBytes names, int decimals) {
+    CloudEventWriter(NameTable.OfLoad names) {
         this.names = names;
-        this.decimals = decimals;
+        population = names.population();
+        templates = EventTemplate.of(population.fields());
+        decimals = population.decimals();
         unitsInOne = BigInteger.TEN.pow(decimals).longValueExact();
-    }
-
-    /** For each series, the text between an event's id and its time. A load's names need no escaping. */
-    static SeriesBytes names(Population population) {
-        return new SeriesBytes(
-                population,
-                series -> ascii("\",\"subject\":\"" + population.tenant(series)),
-                series -> ascii("\",\"type\":\"" + population.meter(series) + "\",\"source\":\""
-                        + population.source(series) + "\",\"time\":\""));
     }
 
     /** A JSON array of the events that have no verdict. It is valid until the next call. */
@@ -59,24 +56,58 @@ final class CloudEventWriter {
     }
 
     private void writeEvent(Batch batch, int event) {
-        put(OPENING);
-        int id = at - 36;
-        hex(id, batch.idHigh[event] >>> 32, 8);
-        hex(id + 9, batch.idHigh[event] >>> 16, 4);
-        hex(id + 14, batch.idHigh[event], 4);
-        hex(id + 19, batch.idLow[event] >>> 48, 4);
-        hex(id + 24, batch.idLow[event], 12);
-        at = names.write(batch.series[event], out, at);
-        put(secondText(batch.timeMs[event] / 1000));
-        digits(batch.timeMs[event] % 1000, 3);
-        put(BEFORE_VALUE);
-        digits(batch.units[event] / unitsInOne, 1);
+        int series = batch.series[event];
+        long low = batch.idLow[event];
+        int source = population.source(series, batch.idHigh[event]);
+        EventTemplate template = templates[source / Details.REGIONS.size() % templates.length];
+        for (int i = 0; i < template.fields().length; i++) {
+            put(template.texts()[i]);
+            switch (template.fields()[i]) {
+                case ID -> writeId(source, batch.idHigh[event], low);
+                case SOURCE -> put(names.sources(), source);
+                case TENANT -> put(names.tenants(), series / population.meters());
+                case METER -> put(names.meters(), series % population.meters());
+                case TIME -> writeTime(batch.timeMs[event]);
+                case VALUE -> writeValue(batch.units[event]);
+                case REGION -> put(REGIONS, Details.region(source));
+                case SKU -> put(SKUS, Details.sku(Details.resource(series, low)));
+                case RESOURCE -> {
+                    hex(at, Details.resource(series, low), 8);
+                    at += 8;
+                }
+                case DURATION -> digits(Details.durationMs(low), 1);
+                case CACHED -> put(BOOLEANS, Details.cached(low) ? 1 : 0);
+            }
+        }
+        put(template.texts()[template.fields().length]);
+    }
+
+    private void writeId(int source, long high, long low) {
+        int id = at;
+        if (population.fields() != Shape.Fields.BARE && Details.hasTextId(source)) {
+            Details.writeTextId(high, low, out, id);
+            at += Details.TEXT_ID_LENGTH;
+            return;
+        }
+        put(NIL_UUID);
+        hex(id, high >>> 32, 8);
+        hex(id + 9, high >>> 16, 4);
+        hex(id + 14, high, 4);
+        hex(id + 19, low >>> 48, 4);
+        hex(id + 24, low, 12);
+    }
+
+    private void writeTime(long timeMs) {
+        put(secondText(timeMs / 1000));
+        digits(timeMs % 1000, 3);
+    }
+
+    private void writeValue(long units) {
+        digits(units / unitsInOne, 1);
         if (decimals > 0) {
             put('.');
-            digits(batch.units[event] % unitsInOne, decimals);
+            digits(units % unitsInOne, decimals);
         }
-        put('}');
-        put('}');
     }
 
     private byte[] secondText(long second) {
@@ -105,6 +136,10 @@ final class CloudEventWriter {
         for (int i = at - 1; i >= start; i--, rest /= 10) {
             out[i] = (byte) ('0' + rest % 10);
         }
+    }
+
+    private void put(NameTable table, int number) {
+        at = table.write(number, out, at);
     }
 
     private void put(char c) {

@@ -89,6 +89,9 @@ final class HttpConnection {
                         "Bearer " + shared.endpoints().token())
                 .set(HttpHeaderNames.CONTENT_TYPE, "application/cloudevents-batch+json")
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+        if (body.getByte(0) != '[') {
+            request.headers().set(HttpHeaderNames.CONTENT_ENCODING, "gzip");
+        }
         ChannelFuture used = connection != null ? connection : connect(url);
         connection = used;
         timeout = loop.schedule(() -> failed(used.channel()), TIMEOUT_MS, TimeUnit.MILLISECONDS);

@@ -9,25 +9,38 @@ import dev.switchyard.transport.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.zip.GZIPOutputStream;
 
 /** Posts JSON over a fixed number of connections, spread over the nodes, each with one request at a time. */
 public final class HttpSender implements Sender {
     private final Network network;
+    private final double gzippedShare;
     private final List<HttpConnection> connections = new ArrayList<>();
     private final BlockingQueue<HttpConnection> idle;
     private final ThreadLocal<CloudEventWriter> writers;
 
     /** @param problems told of each reply that refuses a request as a whole */
     public HttpSender(
-            Endpoints endpoints, Population population, int connectionCount, int threads, Consumer<String> problems) {
-        SeriesBytes names = CloudEventWriter.names(population);
-        writers = ThreadLocal.withInitial(() -> new CloudEventWriter(names, population.decimals()));
+            Endpoints endpoints,
+            Population population,
+            int connectionCount,
+            double gzippedShare,
+            int threads,
+            Consumer<String> problems) {
+        this.gzippedShare = gzippedShare;
+        NameTable.OfLoad names = new NameTable.OfLoad(population);
+        writers = ThreadLocal.withInitial(() -> new CloudEventWriter(names));
         idle = new LinkedBlockingQueue<>(connectionCount);
         Path caFile = endpoints.caFile();
         SslContext tls = caFile == null ? null : Tls.client(caFile);
@@ -50,7 +63,20 @@ public final class HttpSender implements Sender {
 
     private ByteBuf body(Batch batch) {
         Bytes json = writers.get().write(batch);
+        if (ThreadLocalRandom.current().nextDouble() < gzippedShare) {
+            json = gzip(json);
+        }
         return PooledByteBufAllocator.DEFAULT.directBuffer(json.length()).writeBytes(json.array(), 0, json.length());
+    }
+
+    private static Bytes gzip(Bytes text) {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(packed)) {
+            out.write(text.array(), 0, text.length());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Bytes.of(packed.toByteArray());
     }
 
     @Override

@@ -14,11 +14,37 @@ import dev.switchyard.protocol.Verdict;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CloudEventWriterTest {
     private static final Instant TIME = Instant.parse("2027-01-04T10:05:00.007Z");
+
+    @ParameterizedTest
+    @EnumSource(names = {"REGULAR", "VARYING"})
+    void realisticEventsHaveManySourcesBothKindsOfIdAndTheirOwnAmounts(Shape.Fields fields) {
+        Shape shape = new Shape().decimals(3).fields(fields).sources(4000);
+        Population population = new Population(shape);
+        Batch batch = new Generator(shape, population, Settings.of(List.of(60L), 900, 300, 2, 1), 0)
+                .at(TIME.toEpochMilli(), 1000);
+
+        Bytes json = new CloudEventWriter(new NameTable.OfLoad(population)).write(batch);
+
+        JsonNode events = Json.decode(json, JsonNode.class);
+        assertThat(json.length() / 1000).isBetween(240, 275);
+        assertThat(Set.copyOf(events.findValuesAsText("source"))).hasSizeGreaterThan(800);
+        assertThat(events.findValuesAsText("id"))
+                .doesNotHaveDuplicates()
+                .anyMatch(id -> id.startsWith("evt_"))
+                .anyMatch(id -> id.length() == 36);
+        for (int i = 0; i < batch.size; i++) {
+            assertThat(new BigDecimal(events.get(i).at("/data/value").asText()))
+                    .isEqualByComparingTo(BigDecimal.valueOf(batch.units[i], 3));
+        }
+    }
 
     @Test
     void eventsWithoutAVerdictReadBackAsTheyWereMade() {
@@ -28,7 +54,7 @@ class CloudEventWriterTest {
                 .at(TIME.toEpochMilli(), 1001);
         batch.answer(0, Verdict.ACCEPTED, 0);
 
-        Bytes json = new CloudEventWriter(CloudEventWriter.names(population), 3).write(batch);
+        Bytes json = new CloudEventWriter(new NameTable.OfLoad(population)).write(batch);
 
         JsonNode events = Json.decode(json, JsonNode.class);
         assertThat(events).hasSize(1000);
