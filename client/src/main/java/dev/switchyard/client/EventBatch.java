@@ -29,15 +29,16 @@ public final class EventBatch {
             if (time == null) {
                 return refuse("the time is missing");
             }
+            long timeNanos = EventFormat.nanos(time.getEpochSecond(), time.getNano());
             EventFormat.write(
                     events,
-                    EventFormat.nanos(time.getEpochSecond(), time.getNano()),
+                    timeNanos,
                     Names.encode("tenant", event.tenant()),
                     Names.encode("meter", event.meter()),
                     Names.encode("source", event.source()),
                     Names.encode("id", event.id()),
                     amountOf(event.value()),
-                    restOf(event.data()));
+                    EventFormat.isClamped(timeNanos) ? restWith(time, event.data()) : restOf(event.data()));
         } catch (IllegalArgumentException e) {
             return refuse(String.valueOf(e.getMessage()));
         }
@@ -122,9 +123,18 @@ public final class EventBatch {
         if (data.keySet().stream().anyMatch("value"::equals)) {
             throw new IllegalArgumentException("data has a member named value; give it as the event's value instead");
         }
+        return encodeRest(Map.of("data", data));
+    }
+
+    private static Bytes restWith(Instant trueTime, @Nullable Map<String, ?> data) {
+        String time = trueTime.toString();
+        return encodeRest(data == null || data.isEmpty() ? Map.of("time", time) : Map.of("time", time, "data", data));
+    }
+
+    private static Bytes encodeRest(Map<String, ?> members) {
         Bytes rest;
         try {
-            rest = Json.encode(Map.of("data", data));
+            rest = Json.encode(members);
         } catch (UncheckedIOException e) {
             throw new IllegalArgumentException("data cannot be written as JSON: " + e.getMessage(), e);
         }

@@ -36,9 +36,16 @@ public final class EventFormat {
 
     private EventFormat() {}
 
-    /** A time outside the years 1678 to 2262 is clamped, which leaves it too late or too early. */
+    /**
+     * A time outside the years 1678 to 2262 is clamped, which leaves it too late or too early. Its writer then puts
+     * the true time in {@code rest}, as {@code time}, for the lists of refused events.
+     */
     public static long nanos(long seconds, int nanoOfSecond) {
         return Math.max(-MAX_SECONDS, Math.min(MAX_SECONDS, seconds)) * NANOS_PER_SECOND + nanoOfSecond;
+    }
+
+    public static boolean isClamped(long timeNanos) {
+        return timeNanos >= MAX_SECONDS * NANOS_PER_SECOND || timeNanos < (1 - MAX_SECONDS) * NANOS_PER_SECOND;
     }
 
     /** Appends one event. The caller has checked the limits. */

@@ -30,10 +30,13 @@ enum Attribute {
     @SuppressWarnings("ImmutableEnumChecker") // It is never pointed elsewhere.
     private final Text key = Text.of(name().toLowerCase(Locale.ROOT));
 
-    /** Null for an extension. */
+    /** Null for an extension. The keys of the data may have any case, or {@code Data} would be billed as nothing. */
     static @Nullable Attribute of(Text key) {
         Attribute candidate = key.length < 2 ? null : BY_SLOT[slot(key)];
-        return candidate != null && candidate.key.sameAs(key) ? candidate : null;
+        if (candidate != null && candidate.key.sameAs(key)) {
+            return candidate;
+        }
+        return key.sameIgnoringCase(DATA.key) ? DATA : key.sameIgnoringCase(DATA_BASE64.key) ? DATA_BASE64 : null;
     }
 
     @SuppressWarnings("EnumOrdinal") // The bits are never stored.

@@ -3,6 +3,8 @@ package dev.switchyard.protocol.cloudevents;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ final class BatchReader {
     private final Encoder run;
     private final EventParser events = new EventParser();
     private final SortedMap<Integer, String> problems = new TreeMap<>();
+    private final List<InvalidEvent> invalid = new ArrayList<>();
     private int count;
 
     BatchReader(Bytes body, int maxEvents, Encoder run) {
@@ -43,6 +46,7 @@ final class BatchReader {
         } catch (JsonScanner.Broken e) {
             run.truncate(0);
             problems.clear();
+            invalid.clear();
             count = 0;
             readEachLine();
         }
@@ -50,7 +54,7 @@ final class BatchReader {
     }
 
     DecodedEvents readOne() {
-        readAlone(new JsonScanner(body));
+        readAlone(body);
         return result();
     }
 
@@ -58,14 +62,21 @@ final class BatchReader {
         for (int first = json.peek(); first >= 0; first = json.peek()) {
             if (first == '[') {
                 for (boolean more = json.enter(']'); more; more = json.hasNext(']')) {
-                    record(events.read(json, run));
+                    readNext(json);
                 }
             } else if (first == '{') {
-                record(events.read(json, run));
+                readNext(json);
             } else {
                 throw json.broken("'{' or '['");
             }
         }
+    }
+
+    private void readNext(JsonScanner json) {
+        json.peek();
+        int from = json.position();
+        String problem = events.read(json, run);
+        record(problem == null ? null : new InvalidEvent(problem, json.since(from)));
     }
 
     private void readEachLine() {
@@ -73,8 +84,8 @@ final class BatchReader {
         for (int at = from; at <= body.end(); at++) {
             if (at == body.end() || body.array()[at] == '\n') {
                 // Files that were joined have a mark at the start of each.
-                JsonScanner line = new JsonScanner(Text.withoutByteOrderMark(new Bytes(body.array(), from, at - from)));
-                if (line.peek() >= 0) {
+                Bytes line = Text.withoutByteOrderMark(new Bytes(body.array(), from, at - from));
+                if (new JsonScanner(line).peek() >= 0) {
                     readAlone(line);
                 }
                 from = at + 1;
@@ -82,7 +93,8 @@ final class BatchReader {
         }
     }
 
-    private void readAlone(JsonScanner json) {
+    private void readAlone(Bytes text) {
+        JsonScanner json = new JsonScanner(text);
         int runSize = run.size();
         String problem;
         try {
@@ -96,20 +108,21 @@ final class BatchReader {
         if (problem != null) {
             run.truncate(runSize);
         }
-        record(problem);
+        record(problem == null ? null : new InvalidEvent(problem, text));
     }
 
-    private void record(@Nullable String problem) {
+    private void record(@Nullable InvalidEvent ifInvalid) {
         if (count == maxEvents) {
             throw new TooManyEventsException(maxEvents);
         }
-        if (problem != null) {
-            problems.put(count, problem);
+        if (ifInvalid != null) {
+            problems.put(count, ifInvalid.problem());
+            invalid.add(ifInvalid);
         }
         count++;
     }
 
     private DecodedEvents result() {
-        return new DecodedEvents(run.bytes(), count, problems);
+        return new DecodedEvents(run.bytes(), count, problems, invalid);
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads CloudEvents 1.0 in JSON. An invalid event gets a reason, and costs its batch nothing else. Any thread may call
- * these methods, and the body may be reused once they return.
+ * these methods, and only the texts of invalid events refer to the body once they return.
  */
 public final class CloudEvents {
     private CloudEvents() {}
@@ -65,10 +65,12 @@ public final class CloudEvents {
     public static DecodedEvents decodeBinary(
             List<Map.Entry<String, byte[]>> attributes, @Nullable String contentType, Bytes data) {
         ObjectNode event = Json.MAPPER.createObjectNode();
+        String problem = null;
         for (Map.Entry<String, byte[]> attribute : attributes) {
             String name = attribute.getKey().toLowerCase(Locale.ROOT);
             if (event.has(name)) {
-                return invalid("the attribute '" + name + "' is given twice");
+                problem = "the attribute '" + name + "' is given twice";
+                continue;
             }
             try {
                 event.put(
@@ -77,7 +79,7 @@ public final class CloudEvents {
                                 .decode(ByteBuffer.wrap(attribute.getValue()))
                                 .toString());
             } catch (CharacterCodingException e) {
-                return invalid("the attribute '" + name + "' is not valid UTF-8");
+                problem = "the attribute '" + name + "' is not valid UTF-8";
             }
         }
         if (contentType != null) {
@@ -86,7 +88,7 @@ public final class CloudEvents {
         if (!data.isEmpty()) {
             event.put("data_base64", Base64.getEncoder().encodeToString(data.copy()));
         }
-        return decodeOne(Json.encode(event));
+        return problem == null ? decodeOne(Json.encode(event)) : invalid(problem, Json.encode(event));
     }
 
     /**
@@ -116,7 +118,8 @@ public final class CloudEvents {
         return new Encoder(body.length());
     }
 
-    private static DecodedEvents invalid(String problem) {
-        return new DecodedEvents(Bytes.EMPTY, 1, new TreeMap<>(Map.of(0, problem)));
+    private static DecodedEvents invalid(String problem, Bytes text) {
+        return new DecodedEvents(
+                Bytes.EMPTY, 1, new TreeMap<>(Map.of(0, problem)), List.of(new InvalidEvent(problem, text)));
     }
 }

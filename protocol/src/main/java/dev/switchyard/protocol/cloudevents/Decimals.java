@@ -22,6 +22,10 @@ final class Decimals {
         return problem == null ? null : "data.value " + text.quoted() + " " + problem;
     }
 
+    static boolean isNumber(String text) {
+        return NUMBER.matcher(text).matches();
+    }
+
     private static boolean readPlain(byte[] text, int offset, int length, Amount into) {
         if (length == 0 || length > Amount.MAX_NARROW_SCALE) {
             return false;
@@ -50,7 +54,7 @@ final class Decimals {
     }
 
     private static @Nullable String readAny(String text, Amount into) {
-        if (!NUMBER.matcher(text).matches()) {
+        if (!isNumber(text)) {
             return "is not a decimal number such as 1536 or -0.25";
         }
         if (text.length() > MAX_CHARS) {

@@ -51,6 +51,9 @@ final class EventDraft {
     /** Appends the event, or returns why it is invalid. Every required attribute must have been set. */
     @Nullable
     String finish(Encoder run) {
+        if (EventFormat.isClamped(timeNanos)) {
+            attributes.putRaw(Bytes.utf8("\"time\":\"" + times.last() + "\","));
+        }
         closeRest();
         if (attributes.size() > EventFormat.MAX_REST_BYTES) {
             return "data and extensions take more than " + EventFormat.MAX_REST_BYTES / 1024 + " KiB";

@@ -1,7 +1,9 @@
 package dev.switchyard.protocol.cloudevents;
 
+import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventReader;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ final class EventParser {
     private DataParser.Declared declared = DataParser.Declared.NOTHING;
     private boolean hasWrapped;
     private int present;
+    /** Whether a {@code time} is only the text of one that was clamped. */
+    private boolean keptTime;
 
     /** Reads the next value, and appends it to the run or returns why it is not a valid event. */
     @Nullable
@@ -41,19 +45,13 @@ final class EventParser {
 
     private @Nullable String parse(JsonScanner json, Encoder run) {
         int from = json.position();
-        draft.clear();
-        declared = DataParser.Declared.NOTHING;
-        hasWrapped = false;
-        present = 0;
         readMembers(json);
         if ((present & REQUIRED_BITS) != REQUIRED_BITS) {
             REQUIRED.stream()
                     .filter(attribute -> !has(attribute))
                     .forEach(attribute -> json.flag(attribute + " is missing"));
         }
-        if (hasWrapped) {
-            json.flag(readWrapped());
-        }
+        finishData(json, false);
         String flaw = json.takeFlaw();
         if (flaw == null && !hasWrapped) {
             stencils.learn(json.since(from), declared == DataParser.Declared.OTHER);
@@ -61,7 +59,42 @@ final class EventParser {
         return flaw != null ? flaw : draft.finish(run);
     }
 
+    /** Returns why this parser would not have made the event's {@code rest}, which must not be empty; or null. */
+    @Nullable
+    String checkRest(JsonScanner json, EventReader event) {
+        if (json.peek() != '{') {
+            return "data and extensions must be a JSON object";
+        }
+        keptTime = EventFormat.isClamped(event.timeNanos());
+        readMembers(json);
+        if ((present & REQUIRED_BITS) != 0) {
+            json.flag("an extension has the name of a required attribute");
+        }
+        Amount value = event.value();
+        finishData(json, !value.isAbsent());
+        if (!draft.value.isAbsent()
+                && (value.isAbsent() || value.toBigDecimal().compareTo(draft.value.toBigDecimal()) != 0)) {
+            json.flag("data has an amount, such as a member named Value, that is not the event's value;"
+                    + " give it as the event's value instead");
+        }
+        return json.peek() >= 0 ? "more follows the data's JSON" : json.takeFlaw();
+    }
+
+    private void finishData(JsonScanner json, boolean hasAmount) {
+        if (hasWrapped) {
+            json.flag(readWrapped());
+        }
+        if (data.holdsEvent() && !hasAmount && draft.value.isAbsent()) {
+            json.flag("'data' holds another CloudEvent, whose amount would not be billed; send that event by itself");
+        }
+    }
+
     private void readMembers(JsonScanner json) {
+        draft.clear();
+        data.clear();
+        declared = DataParser.Declared.NOTHING;
+        hasWrapped = false;
+        present = 0;
         int outer = json.keys().open();
         int seen = 0;
         for (boolean more = json.enter('}'); more; more = json.hasNext('}')) {
@@ -84,7 +117,7 @@ final class EventParser {
     /** Returns whether the member belongs in {@code rest}. A null is the same as no attribute. */
     private boolean readMember(JsonScanner json, @Nullable Attribute attribute) {
         int first = json.peek();
-        if (first == 'n' || attribute == null) {
+        if (first == 'n' || attribute == null || (keptTime && attribute == Attribute.TIME)) {
             json.skip(DEPTH);
             return first != 'n';
         }
@@ -97,12 +130,15 @@ final class EventParser {
             data.readObject(json);
             return false;
         }
-        json.skip(DEPTH);
-        if (attribute == Attribute.TIME && Text.isDigit((byte) first)) {
-            json.flag("'time' is a bare number; send an RFC 3339 string such as 2027-01-04T10:05:59Z");
-        } else if (attribute != Attribute.DATA) {
-            json.flag(attribute + " must be a string");
+        if (attribute == Attribute.DATA) {
+            data.readOther(json);
+            return true;
         }
+        json.skip(DEPTH);
+        json.flag(
+                attribute == Attribute.TIME && Text.isDigit((byte) first)
+                        ? "'time' is a bare number; send an RFC 3339 string such as 2027-01-04T10:05:59Z"
+                        : attribute + " must be a string");
         return true;
     }
 

@@ -21,6 +21,9 @@ public final class Rfc3339 {
     private long minuteTail;
     private long minuteS = Long.MIN_VALUE;
 
+    private long lastS;
+    private int lastNano;
+
     Rfc3339() {}
 
     /** Throws {@link DateTimeException}, with a message that names the cause. */
@@ -34,6 +37,11 @@ public final class Rfc3339 {
         } catch (DateTimeException e) {
             throw new DateTimeException(text.quoted() + " " + e.getMessage(), e);
         }
+    }
+
+    /** The time that was last read, not clamped. */
+    Instant last() {
+        return Instant.ofEpochSecond(lastS, lastNano);
     }
 
     private long read(byte[] text, int from, int end) {
@@ -63,9 +71,10 @@ public final class Rfc3339 {
             }
         }
         long utcMinuteS = minuteS - offsetS(text, at, end);
-        return second == 60 // A leap second belongs to the minute that it ends.
-                ? EventFormat.nanos(utcMinuteS + 59, 999_999_999)
-                : EventFormat.nanos(utcMinuteS + second, nano);
+        // A leap second belongs to the minute that it ends.
+        lastS = utcMinuteS + Math.min(second, 59);
+        lastNano = second == 60 ? 999_999_999 : nano;
+        return EventFormat.nanos(lastS, lastNano);
     }
 
     private static long readMinute(byte[] text, int from) {

@@ -50,6 +50,10 @@ final class StencilCutter {
         if (skipNull()) {
             return false;
         }
+        if (attribute == Attribute.DATA && DataParser.startsNumber(json.peek())) {
+            holes.put(attribute, scalar());
+            return true;
+        }
         if (attribute == null || (attribute == Attribute.DATA && json.peek() != '{')) {
             value();
             return true;
@@ -67,10 +71,11 @@ final class StencilCutter {
             value();
             return true;
         }
+        boolean kept = DataParser.isKept(json.text);
         if (!skipNull()) {
             holes.put(Attribute.DATA, scalar());
         }
-        return false;
+        return kept;
     }
 
     private void value() {

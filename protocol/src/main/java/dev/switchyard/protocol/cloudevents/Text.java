@@ -103,6 +103,16 @@ final class Text {
         return Arrays.equals(array, offset, end(), other.array, other.offset, other.end());
     }
 
+    /** @param lowerCase ASCII */
+    boolean sameIgnoringCase(Text lowerCase) {
+        boolean same = length == lowerCase.length;
+        for (int i = 0; same && i < length; i++) {
+            byte b = array[offset + i];
+            same = (b >= 'A' && b <= 'Z' ? b | 0x20 : b) == lowerCase.array[lowerCase.offset + i];
+        }
+        return same;
+    }
+
     Bytes bytes() {
         return new Bytes(array, offset, length);
     }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
@@ -128,7 +129,7 @@ class CloudEventsFuzzTest {
                 if (end > 0) {
                     Encoder run = new Encoder();
                     assertThat(draft.finish(run)).isNull();
-                    assertThat(readings(new DecodedEvents(run.bytes(), 1, new TreeMap<>())))
+                    assertThat(readings(new DecodedEvents(run.bytes(), 1, new TreeMap<>(), List.of())))
                             .as(() -> new String(event, UTF_8))
                             .isEqualTo(reference(Arrays.copyOf(event, end)));
                     fitted++;
@@ -136,6 +137,32 @@ class CloudEventsFuzzTest {
             }
         }
         assertThat(fitted).isGreaterThan(ROUNDS / 5);
+    }
+
+    @Test
+    void damagedDataThatArrivesAsBytesIsRefusedExactlyIfItsJsonWouldBe() {
+        RestCheck check = new RestCheck();
+        int refused = 0;
+        for (int round = 0; round < ROUNDS; round++) {
+            byte[] data = damage(
+                    object(new ArrayList<>(List.of(member("k", pick(OTHERS)), '"' + pick(NAMES) + "\":1"))), round % 3);
+            Bytes rest = join("{\"data\":", data, "", new byte[0], new byte[0], "}");
+            String head =
+                    "{\"id\":\"i\",\"source\":\"s\",\"subject\":\"t\",\"type\":\"m\",\"time\":\"2027-01-04T10:05Z\",\"data\":";
+            DecodedEvents asJson = CloudEvents.decodeOne(join(head, data, "", new byte[0], new byte[0], "}"));
+            EventReader read = new EventReader(asJson.run());
+            Bytes name = Bytes.utf8("n");
+            Encoder run = new Encoder();
+            EventFormat.write(run, 0, name, name, name, name, read.next() ? read.value() : new Amount(), rest);
+            EventReader sent = new EventReader(run.bytes());
+            sent.next();
+
+            assertThat(check.problem(sent) != null)
+                    .as(() -> new String(data, UTF_8))
+                    .isEqualTo(asJson.validCount() == 0);
+            refused += asJson.problems().size();
+        }
+        assertThat(refused).isBetween(ROUNDS / 4, ROUNDS * 3 / 4);
     }
 
     @Test
@@ -249,6 +276,7 @@ class CloudEventsFuzzTest {
         List<Reading> readings = new ArrayList<>();
         for (EventReader event = new EventReader(decoded.run()); event.next(); ) {
             assertThat(event.isValid()).isTrue();
+            assertThat(new RestCheck().problem(event)).isNull();
             readings.add(new Reading(
                     List.of(event.id(), event.source(), event.tenant(), event.meter()),
                     event.time(),
@@ -283,7 +311,11 @@ class CloudEventsFuzzTest {
                     ? BigDecimal.ZERO
                     : new BigDecimal(value.asText()).stripTrailingZeros();
             require(amount.scale() <= 38 && (long) amount.precision() - amount.scale() <= 38);
-            return List.of(new Reading(names, time, amount, event));
+            Instant clamped = Instant.ofEpochSecond(0, EventFormat.nanos(time.getEpochSecond(), time.getNano()));
+            if (!clamped.equals(time)) {
+                event.put("time", time.toString());
+            }
+            return List.of(new Reading(names, clamped, amount, event));
         } catch (IOException | RuntimeException invalid) {
             return List.of();
         }
@@ -299,8 +331,7 @@ class CloudEventsFuzzTest {
         String standard = local.replace(' ', 'T')
                 .replaceFirst("(\\.\\d{9})\\d+", "$1")
                 .replaceFirst("(:\\d\\d):60.*", "$1:59.999999999");
-        Instant time = OffsetDateTime.parse(standard + "Z").toInstant().minus(ahead);
-        return Instant.ofEpochSecond(0, EventFormat.nanos(time.getEpochSecond(), time.getNano()));
+        return OffsetDateTime.parse(standard + "Z").toInstant().minus(ahead);
     }
 
     private static void require(boolean holds) {
