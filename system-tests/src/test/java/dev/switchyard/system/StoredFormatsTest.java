@@ -12,35 +12,43 @@ import java.nio.channels.FileLock;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens what release 0.1 wrote, with {@code scripts/make-format-fixture}. If this fails, change the code, not the files. */
+/** Opens what each release wrote, with {@code scripts/make-format-fixture}. If this fails, change the code, not the files. */
+@ParameterizedClass
+@ValueSource(strings = {"release-0.1", "release-0.2"})
 class StoredFormatsTest {
-    private static final Path RELEASE = Path.of("src/test/resources/release-0.1");
     private static final int TENANTS = 8;
 
     /** The folder's nodes know each other by fixed ports, so two builds on one machine take turns. */
     private static final Path PORTS_LOCK = Path.of(System.getProperty("java.io.tmpdir"), "switchyard-fixture.lock");
 
-    private static JsonNode expected;
+    private final Path files;
+    private final JsonNode expected;
 
-    @BeforeAll
-    static void readExpected() throws IOException {
-        expected = Json.MAPPER.readTree(RELEASE.resolve("expected.json").toFile());
+    StoredFormatsTest(String release) throws IOException {
+        files = Path.of("src/test/resources", release);
+        expected = Json.MAPPER.readTree(files.resolve("expected.json").toFile());
     }
 
     @Test
     void aDataFolderKeepsItsTotalsOwnersAndIdentities() throws IOException {
         try (FileChannel turns = FileChannel.open(PORTS_LOCK, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock unused = turns.lock();
-                TestCluster cluster = TestCluster.small().startFrom(RELEASE.resolve("cluster.tar.gz"))) {
+                TestCluster cluster = TestCluster.small().startFrom(files.resolve("cluster.tar.gz"))) {
             HttpUser user = new HttpUser(cluster.api());
             assertThat(user.send(expected.get("remembered").valueStream().toList()))
                     .hasSize(2 * TENANTS)
                     .containsOnly("duplicate");
             assertSealedAsRecorded(user);
             expected.get("unsealed").forEachEntry((path, batches) -> assertCounted(user, path, batches.asInt()));
+            if (expected.has("audited")) {
+                String[] window = expected.get("audited").asText().split("/", -1);
+                JsonNode audit = cluster.done("audit", window[3], window[4]);
+                assertThat(audit.get("differences")).as("from the retained log").isEmpty();
+            }
             assertThat(cluster.dir().resolve("node-1/logs/partition-0/identity"))
                     .as("release 0.1 refuses it from now on")
                     .content()
@@ -52,13 +60,13 @@ class StoredFormatsTest {
     void aBackupIsRestored() throws IOException {
         try (TestCluster cluster = TestCluster.awaitingRestore(Settings.of(List.of(5L, 20L), 45, 300, 2, 1))
                 .start()) {
-            cluster.done("restore", RELEASE.resolve("history.backup"));
+            cluster.done("restore", files.resolve("history.backup"));
             assertSealedAsRecorded(new HttpUser(cluster.api()));
         }
     }
 
     /** A later release may add fields to a reply. */
-    private static void assertSealedAsRecorded(HttpUser user) {
+    private void assertSealedAsRecorded(HttpUser user) {
         assertThat(expected.get("sealed")).isNotEmpty();
         expected.get("sealed").forEachEntry((path, recorded) -> {
             JsonNode reply = user.get(path);
@@ -68,7 +76,7 @@ class StoredFormatsTest {
     }
 
     /** Each batch had one event of 1.25 for each tenant. The jar of v2 halves that, and adds it to a second meter. */
-    private static void assertCounted(HttpUser user, String path, int batches) {
+    private void assertCounted(HttpUser user, String path, int batches) {
         TestCluster.await(
                 path + " is sealed", () -> user.get(path).path("sealed").asBoolean());
         assertThat(user.get(path + "/owners").get("owners")).isEqualTo(expected.at("/owners/owners"));

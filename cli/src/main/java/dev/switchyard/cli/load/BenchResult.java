@@ -131,7 +131,7 @@ record BenchResult(
                 "The longest gap in acks was " + ackGapMs + " ms.",
                 "Resident memory: nodes %d MiB, workers %d MiB, generator %d MiB."
                         .formatted(memory.nodesMib(), memory.workersMib(), memory.generatorMib()),
-                "Idle: " + idleCores + " cores. The most threads of a node: " + memory.mostThreadsOfANode() + ".",
+                "Idle: " + idleCores + " cores. The most threads of a node: " + memory.mostNodeThreads() + ".",
                 "",
                 String.join("\n", notes),
                 "",

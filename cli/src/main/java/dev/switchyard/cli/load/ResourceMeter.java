@@ -33,7 +33,7 @@ final class ResourceMeter {
     }
 
     /** Resident memory, summed over the processes of each kind. */
-    record Memory(long nodesMib, long workersMib, long generatorMib, long mostThreadsOfANode) {}
+    record Memory(long nodesMib, long workersMib, long generatorMib, long mostNodeThreads) {}
 
     ResourceMeter(LocalCluster cluster) {
         this.cluster = cluster;
