@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.ledger.Total;
 import dev.switchyard.core.ledger.Totals;
+import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -35,7 +37,8 @@ class SortedRowsTest {
         while (expected.size() < count) {
             String tenant = name(random);
             BigDecimal sum = BigDecimal.valueOf(random.nextLong(), random.nextInt(30));
-            expected.add(new Total(tenant, name(random), Partitioner.bucket(tenant), "v1", expected.size(), sum));
+            Row row = new Row(tenant, name(random), null, Map.of(), 1 + expected.size(), 0, sum);
+            expected.add(new Total(row, Partitioner.bucket(tenant), "v1"));
         }
         List<Total> shuffled = new ArrayList<>(expected);
         Collections.shuffle(shuffled, random);

@@ -22,6 +22,11 @@ public interface Event {
     /** {@code data.value}, or zero if the event has none. */
     BigDecimal value();
 
+    /** Tells a missing {@link #value} from a zero. */
+    default boolean hasValue() {
+        return data().get("value") != null;
+    }
+
     /**
      * The members of {@code data}, as strings, {@link BigDecimal}s, booleans, lists, maps and nulls. It is empty if
      * {@code data} is absent or not an object.

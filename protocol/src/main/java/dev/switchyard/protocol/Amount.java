@@ -44,6 +44,14 @@ public final class Amount {
         return this;
     }
 
+    public Amount set(Amount other) {
+        unscaled = other.unscaled;
+        scale = other.scale;
+        absent = other.absent;
+        wide = other.wide;
+        return this;
+    }
+
     public Amount set(BigDecimal value) {
         int valueScale = value.scale();
         if (valueScale >= 0 && valueScale <= MAX_NARROW_SCALE && value.precision() <= MAX_NARROW_SCALE) {
@@ -103,7 +111,11 @@ public final class Amount {
     }
 
     public void read(Decoder in) {
-        int tag = in.getByte();
+        read(in.getByte(), in);
+    }
+
+    /** For a caller that has read the first byte already. */
+    public void read(int tag, Decoder in) {
         if (tag <= MAX_NARROW_SCALE) {
             set(in.getSigned(), tag);
         } else if (tag == ABSENT) {

@@ -3,6 +3,7 @@ package dev.switchyard.client.api;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,5 +24,24 @@ public record Usage(
             @Nullable Instant asOf,
             @Nullable List<Row> totals) {}
 
-    public record MeterTotal(String meter, long count, BigDecimal sum) {}
+    /** As a {@link Row}, over all the windows. A distinct value counts once. */
+    public record MeterTotal(
+            String meter,
+            long count,
+            BigDecimal sum,
+            long withoutValue,
+            String aggregate,
+            @Nullable BigDecimal value,
+            Map<String, String> dimensions) {
+        public MeterTotal {
+            aggregate = PlainSums.aggregate(aggregate);
+            value = PlainSums.value(aggregate, sum, value);
+            dimensions = PlainSums.dimensions(dimensions);
+        }
+
+        /** A plain sum, all of whose events had an amount. */
+        public MeterTotal(String meter, long count, BigDecimal sum) {
+            this(meter, count, sum, 0, PlainSums.SUM, sum, Map.of());
+        }
+    }
 }

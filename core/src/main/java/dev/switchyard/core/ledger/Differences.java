@@ -1,17 +1,21 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.Epoch;
-import dev.switchyard.protocol.Decoder;
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the owners' rows of a window with another computation of it, for shadows and audits. */
 public final class Differences {
@@ -19,7 +23,8 @@ public final class Differences {
                     (Comparison.Difference row) -> gap(row.ownerSum(), row.otherSum()))
             .thenComparingLong(row -> Math.abs(row.ownerCount() - row.otherCount()))
             .thenComparing(Comparison.Difference::tenant, Comparator.reverseOrder())
-            .thenComparing(Comparison.Difference::meter, Comparator.reverseOrder());
+            .thenComparing(Comparison.Difference::meter, Comparator.reverseOrder())
+            .thenComparing(Comparison.Difference::detail, Comparator.nullsLast(Comparator.reverseOrder()));
 
     /** More than an estimate in doubles can be off by. */
     private static final double ROUNDING = 1e-14;
@@ -76,34 +81,55 @@ public final class Differences {
 
     private void compare(RowTable owners, int ownerRow, RowTable other, int otherRow) {
         rows++;
-        if (ownerRow != RowTable.ABSENT && otherRow != RowTable.ABSENT) {
-            shared++;
-            if (owners.isPlainlyEqual(ownerRow, other, otherRow)) {
-                return;
-            }
-        }
-        long ownerCount = ownerRow == RowTable.ABSENT ? 0 : owners.count(ownerRow);
-        long otherCount = otherRow == RowTable.ABSENT ? 0 : other.count(otherRow);
-        BigDecimal ownerSum = ownerRow == RowTable.ABSENT ? BigDecimal.ZERO : owners.sum(ownerRow);
-        BigDecimal otherSum = otherRow == RowTable.ABSENT ? BigDecimal.ZERO : other.sum(otherRow);
-        if (ownerCount == otherCount && ownerSum.compareTo(otherSum) == 0) {
+        shared += ownerRow != RowTable.ABSENT && otherRow != RowTable.ABSENT ? 1 : 0;
+        if (owners.isEqual(ownerRow, other, otherRow)) {
             return;
         }
+        RowState ownerState = owners.state(ownerRow);
+        RowState otherState = other.state(otherRow);
+        RowTable table = ownerRow == RowTable.ABSENT ? other : owners;
+        int row = ownerRow == RowTable.ABSENT ? otherRow : ownerRow;
+        BigDecimal ownerSum = result(table.aggregate(row), ownerState);
+        BigDecimal otherSum = result(table.aggregate(row), otherState);
         differing++;
-        noteShare(BigDecimal.valueOf(ownerCount), BigDecimal.valueOf(otherCount));
+        noteShare(BigDecimal.valueOf(ownerState.count()), BigDecimal.valueOf(otherState.count()));
         noteShare(ownerSum, otherSum);
         Comparison.Difference least = largest.size() < limit ? null : largest.peek();
         if (least != null && gap(ownerSum, otherSum).compareTo(gap(least.ownerSum(), least.otherSum())) < 0) {
             return;
         }
-        Decoder series = ownerRow == RowTable.ABSENT ? other.series(otherRow) : owners.series(ownerRow);
-        String tenant = series.getString();
-        String owner = epoch.owner(Partitioner.bucket(tenant));
+        String tenant = table.series(row).getString();
+        RowKey key = table.key(row);
         largest.add(new Comparison.Difference(
-                tenant, series.getString(), owner, ownerCount, ownerSum, otherCount, otherSum));
+                tenant,
+                key.meter(),
+                epoch.owner(Partitioner.bucket(tenant)),
+                ownerState.count(),
+                ownerSum,
+                otherState.count(),
+                otherSum,
+                detail(key, ownerState, otherState)));
         if (largest.size() > limit) {
             largest.remove();
         }
+    }
+
+    private static BigDecimal result(Aggregate aggregate, RowState state) {
+        return aggregate == Aggregate.DISTINCT
+                ? BigDecimal.valueOf(Long.signum(state.count() - state.withoutValue()))
+                : state.amount().toBigDecimal();
+    }
+
+    private static @Nullable String detail(RowKey key, RowState owner, RowState other) {
+        List<String> parts = new ArrayList<>();
+        if (key.aggregate() != Aggregate.SUM) {
+            parts.add(key.aggregate() + (key.member() == null ? "" : " " + key.member()));
+        }
+        key.dimensions().forEach((name, value) -> parts.add(name + "=" + value));
+        if (owner.withoutValue() != other.withoutValue()) {
+            parts.add(owner.withoutValue() + " against " + other.withoutValue() + " without a value");
+        }
+        return parts.isEmpty() ? null : String.join(", ", parts);
     }
 
     /** An exact division costs more than all else here, so an estimate first rules out what cannot be the largest. */

@@ -1,6 +1,23 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.rows.Row;
 import java.math.BigDecimal;
 
-/** One tenant's count and sum for one meter in one window. */
-public record Total(String tenant, String meter, int bucket, String owner, long count, BigDecimal sum) {}
+/** One row of one window, with who computed it. */
+public record Total(Row row, int bucket, String owner) {
+    public String tenant() {
+        return row.tenant();
+    }
+
+    public String meter() {
+        return row.meter();
+    }
+
+    public long count() {
+        return row.count();
+    }
+
+    public BigDecimal sum() {
+        return row.sum();
+    }
+}

@@ -1,12 +1,16 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.SortedRows;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A window's rows by tenant, then meter. They stay encoded, and a {@link Total} is made only for whoever asks. */
@@ -15,11 +19,22 @@ public final class Totals extends AbstractList<Total> {
 
     private final SortedRows rows;
     private final @Nullable Epoch owners;
+    /** Where each row that readers see begins among the stored ones; null if they are the same. */
+    private final int @Nullable [] firsts;
 
     /** No series may have two rows. The owners may be null only if there are no rows. */
     public Totals(List<Bytes> blocks, @Nullable Epoch owners) {
         rows = new SortedRows(blocks);
         this.owners = owners;
+        firsts = rows.hasMembers() ? firstsOf(rows) : null;
+    }
+
+    private static int[] firstsOf(SortedRows rows) {
+        RowReader before = rows.reader();
+        RowReader row = rows.reader();
+        return IntStream.rangeClosed(0, rows.size())
+                .filter(i -> i == 0 || i == rows.size() || !rows.moveTo(i, row).joins(rows.moveTo(i - 1, before)))
+                .toArray();
     }
 
     public SortedRows rows() {
@@ -32,19 +47,18 @@ public final class Totals extends AbstractList<Total> {
 
     @Override
     public Total get(int index) {
-        RowReader row = rows.moveTo(index, rows.reader());
-        int bucket = row.bucket();
-        return new Total(
-                row.tenant(),
-                row.meter(),
-                bucket,
-                owner(bucket),
-                row.count(),
-                row.sum().toBigDecimal());
+        List<Row> one = new ArrayList<>(1);
+        rows.fold(firstOf(index), firstOf(index + 1), one::add);
+        int bucket = Partitioner.bucket(one.get(0).tenant());
+        return new Total(one.get(0), bucket, owner(bucket));
+    }
+
+    private int firstOf(int index) {
+        return firsts == null ? index : firsts[index];
     }
 
     @Override
     public int size() {
-        return rows.size();
+        return firsts == null ? rows.size() : firsts.length - 1;
     }
 }

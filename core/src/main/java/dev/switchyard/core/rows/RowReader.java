@@ -2,6 +2,7 @@ package dev.switchyard.core.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -9,22 +10,21 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import java.util.Arrays;
 
-/** Steps through a block of rows. Each is a tenant, a meter, a varint count and an {@link Amount}. */
+/** Steps through a block of rows. Each is a tenant, a {@link RowKey} and a {@link RowState}. */
 public final class RowReader {
     private final Decoder in;
-    private final Amount sum = new Amount();
+    private final RowState state = new RowState();
     private int start;
     private int tenantOffset;
     private int tenantLength;
     private int meterOffset;
     private int meterLength;
-    private long count;
 
     public RowReader(Bytes block) {
         in = new Decoder(block);
     }
 
-    /** Appends a row to a block. */
+    /** Appends a plain row to a block. An absent sum says that none of the additions had an amount. */
     public static void write(Encoder out, byte[] series, int offset, int length, long count, Amount sum) {
         sum.write(out.putRaw(series, offset, length).putVarint(count));
     }
@@ -50,8 +50,7 @@ public final class RowReader {
         tenantOffset = in.skip(tenantLength);
         meterLength = in.getInt();
         meterOffset = in.skip(meterLength);
-        count = in.getVarint();
-        sum.read(in);
+        state.read(in);
         return true;
     }
 
@@ -67,7 +66,50 @@ public final class RowReader {
     }
 
     public Bytes meterBytes() {
+        return RowKey.meterOf(keyBytes());
+    }
+
+    public Bytes keyBytes() {
         return new Bytes(array(), meterOffset, meterLength);
+    }
+
+    public RowKey key() {
+        return RowKey.read(keyBytes());
+    }
+
+    public Aggregate aggregate() {
+        return RowKey.aggregateOf(keyBytes());
+    }
+
+    /** Whether it is shown as a count and a sum, and nothing more. */
+    public boolean isPlain() {
+        return RowKey.isMeterAlone(array(), meterOffset, meterLength) && !state.isDeclared();
+    }
+
+    /** Whether readers see it as one row with another stored row: a member of the same distinct meter. */
+    public boolean joins(RowReader other) {
+        return isPartOf(other.tenantBytes(), RowKey.withoutMember(other.keyBytes()));
+    }
+
+    boolean isPartOf(Bytes tenant, Bytes keyWithoutMember) {
+        return mismatch(tenant, tenantBytes()) < 0 && mismatch(keyWithoutMember, RowKey.withoutMember(keyBytes())) < 0;
+    }
+
+    /** The order of {@link SortedRows}. It is 0 for two rows that merge. */
+    public static int compare(RowReader one, RowReader other) {
+        int byTenant = compare(one.tenantBytes(), other.tenantBytes());
+        return byTenant != 0 ? byTenant : compare(one.keyBytes(), other.keyBytes());
+    }
+
+    private static int compare(Bytes one, Bytes other) {
+        int at = mismatch(one, other);
+        return at < 0 || at == one.length() || at == other.length()
+                ? one.length() - other.length()
+                : RowKey.rank(one.array()[one.offset() + at]) - RowKey.rank(other.array()[other.offset() + at]);
+    }
+
+    private static int mismatch(Bytes one, Bytes other) {
+        return Arrays.mismatch(one.array(), one.offset(), one.end(), other.array(), other.offset(), other.end());
     }
 
     byte[] array() {
@@ -96,19 +138,33 @@ public final class RowReader {
     }
 
     public String tenant() {
-        return new String(array(), tenantOffset, tenantLength, UTF_8);
+        return text(tenantBytes());
     }
 
     public String meter() {
-        return new String(array(), meterOffset, meterLength, UTF_8);
+        return text(meterBytes());
+    }
+
+    static String text(Bytes name) {
+        return new String(name.array(), name.offset(), name.length(), UTF_8);
+    }
+
+    /** Changes with the next row. */
+    public RowState state() {
+        return state;
     }
 
     public long count() {
-        return count;
+        return state.count();
     }
 
+    public long withoutValue() {
+        return state.withoutValue();
+    }
+
+    /** See {@link RowState#amount}. */
     public Amount sum() {
-        return sum;
+        return state.amount();
     }
 
     public void copyTo(Encoder out) {

@@ -2,80 +2,81 @@ package dev.switchyard.core.rows;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
-import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
- * Counts and exact sums by series (a tenant and a meter, as {@link EventFormat} spells them), with no object for each
- * row. A row is named by its offset in one array, which holds its numbers and its series side by side.
+ * Stored rows by series (a tenant and a {@link RowKey}), with no object for each. Adding is the one way in which rows of
+ * any aggregate merge. A row is named by a number, which holds until the next add.
  */
 public final class RowTable {
     public static final int ABSENT = -1;
 
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
-    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
     private static final Hasher64 HASH = Hashing.komihash5_0(0x726F7773);
-
     private static final int PREFETCH = 64;
+    /** About how much smaller a row is in a block. */
+    private static final int SAVED_BYTES = 12;
 
-    private static final int COUNT = 0;
-    private static final int UNSCALED = 8;
-    private static final int NEXT_IN_BUCKET = 16;
-    private static final int SERIES_LENGTH = 20;
-    private static final int SCALE = 22;
-    private static final int HAS_OVERFLOW = 23;
-    private static final int SERIES = 24;
-
-    /** The part of a sum that did not fit its row. */
-    private final Map<Integer, BigDecimal> overflow = new HashMap<>();
+    private final RowArena rows;
+    private final RowState added = new RowState();
     /** A hash in the high half, and the row plus 1 in the low half. */
     private long[] slots = new long[16];
 
-    private byte[] rows = new byte[512];
-    private int end;
     private int size;
     private int[] firstInBucket = new int[0];
     private int indexedEnd;
     /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
     int touched;
 
+    public RowTable() {
+        this(new RowArena());
+    }
+
+    private RowTable(RowArena rows) {
+        this.rows = rows;
+    }
+
     public int size() {
         return size;
     }
 
     public long memoryBytes() {
-        return rows.length + (long) Long.BYTES * slots.length + (long) Integer.BYTES * firstInBucket.length;
+        return rows.memoryBytes() + (long) Long.BYTES * slots.length + (long) Integer.BYTES * firstInBucket.length;
     }
 
+    /** See {@link RowState#set}. */
     public void add(byte[] series, int offset, int length, long count, Amount amount) {
-        add((int) HASH.hashBytesToLong(series, offset, length), series, offset, length, count, amount);
+        add(series, offset, length, added.set(count, amount));
     }
 
-    private void add(int hash, byte[] series, int offset, int length, long count, Amount amount) {
+    public void add(byte[] series, int offset, int length, RowState state) {
+        add(hash(series, offset, length), series, offset, length, state);
+    }
+
+    public void add(RowReader row) {
+        add(row.array(), row.seriesOffset(), row.seriesLength(), row.state());
+    }
+
+    private void add(int hash, byte[] series, int offset, int length, RowState state) {
         int slot = slotOf(hash, series, offset, length);
-        int row = slots[slot] != 0 ? (int) slots[slot] - 1 : insert(slot, hash, series, offset, length);
-        LONG.set(rows, row + COUNT, count(row) + count);
-        long before = (long) LONG.get(rows, row + UNSCALED);
-        long after = before + amount.unscaled();
-        boolean overflows = ((before ^ after) & (amount.unscaled() ^ after)) < 0;
-        if (amount.isNarrow() && amount.scale() == rows[row + SCALE] && !overflows) {
-            LONG.set(rows, row + UNSCALED, after);
-        } else {
-            addSlowly(row, before, amount);
+        int row = (int) slots[slot] - 1;
+        if (row == ABSENT) {
+            row = place(slot, hash, rows.append(series, offset, length, state));
+            if (++size * 2 > slots.length) {
+                growSlots();
+            }
+        } else if (!rows.hasRoomFor(row, state)) {
+            row = place(slot, hash, rows.widen(row));
         }
+        rows.merge(row, state);
     }
 
     /** Adds every row of a block that {@link #write} made. */
@@ -85,11 +86,11 @@ public final class RowTable {
         int[] hashes = new int[PREFETCH];
         for (int count = PREFETCH; count == PREFETCH; ) {
             for (count = 0; count < PREFETCH && ahead.next(); count++) {
-                hashes[count] = (int) HASH.hashBytesToLong(ahead.array(), ahead.seriesOffset(), ahead.seriesLength());
+                hashes[count] = hash(ahead.array(), ahead.seriesOffset(), ahead.seriesLength());
             }
             prefetch(hashes, count);
             for (int i = 0; i < count && row.next(); i++) {
-                add(hashes[i], row.array(), row.seriesOffset(), row.seriesLength(), row.count(), row.sum());
+                add(hashes[i], row.array(), row.seriesOffset(), row.seriesLength(), row.state());
             }
         }
     }
@@ -98,78 +99,34 @@ public final class RowTable {
     private void prefetch(int[] hashes, int count) {
         int sum = 0;
         for (int i = 0; i < count; i++) {
-            int row = (int) slots[hashes[i] & (slots.length - 1)];
-            sum += rows[row] + rows[Math.min(rows.length - 1, row + 2 * SERIES)];
+            sum += rows.touch((int) slots[hashes[i] & (slots.length - 1)]);
         }
         touched = sum;
     }
 
-    public void add(RowReader row) {
-        add(row.array(), row.seriesOffset(), row.seriesLength(), row.count(), row.sum());
-    }
-
-    private void addSlowly(int row, long before, Amount amount) {
-        int oldScale = rows[row + SCALE];
-        if (!amount.isNarrow()) {
-            spill(row, amount.toBigDecimal());
-            return;
-        }
-        int scale = Math.max(oldScale, amount.scale());
-        long after;
-        try {
-            after = Math.addExact(new Amount().set(before, oldScale).unscaledAt(scale), amount.unscaledAt(scale));
-        } catch (ArithmeticException tooLarge) {
-            spill(row, BigDecimal.valueOf(before, oldScale));
-            after = amount.unscaled();
-            scale = amount.scale();
-        }
-        LONG.set(rows, row + UNSCALED, after);
-        rows[row + SCALE] = (byte) scale;
-    }
-
-    private void spill(int row, BigDecimal part) {
-        overflow.merge(row, part, BigDecimal::add);
-        rows[row + HAS_OVERFLOW] = 1;
-    }
-
     /** The row here that has the same series as a row of another table, or {@link #ABSENT}. */
     public int find(RowTable other, int otherRow) {
-        int offset = otherRow + SERIES;
-        int length = other.seriesLength(otherRow);
-        return (int) slots[slotOf((int) HASH.hashBytesToLong(other.rows, offset, length), other.rows, offset, length)]
-                - 1;
+        Bytes series = other.seriesBytes(otherRow);
+        int hash = hash(series.array(), series.offset(), series.length());
+        return (int) slots[slotOf(hash, series.array(), series.offset(), series.length())] - 1;
+    }
+
+    private static int hash(byte[] series, int offset, int length) {
+        return (int) HASH.hashBytesToLong(series, offset, length);
     }
 
     private int slotOf(int hash, byte[] series, int offset, int length) {
         int mask = slots.length - 1;
         for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
             long entry = slots[slot];
-            if (entry == 0) {
+            if (entry == 0 || ((int) (entry >>> 32) == hash && rows.isOf((int) entry - 1, series, offset, length))) {
                 return slot;
-            }
-            if ((int) (entry >>> 32) == hash) {
-                int row = (int) entry - 1;
-                if (Arrays.equals(
-                        rows, row + SERIES, row + SERIES + seriesLength(row), series, offset, offset + length)) {
-                    return slot;
-                }
             }
         }
     }
 
-    private int insert(int slot, int hash, byte[] series, int offset, int length) {
-        int row = end;
-        end = Math.addExact(row, rowBytes(length));
-        if (end > rows.length) {
-            rows = Arrays.copyOf(rows, Math.max(end, rows.length + rows.length / 2));
-        }
-        Arrays.fill(rows, row, row + SERIES, (byte) 0);
-        CHAR.set(rows, row + SERIES_LENGTH, (char) length);
-        System.arraycopy(series, offset, rows, row + SERIES, length);
+    private int place(int slot, int hash, int row) {
         slots[slot] = (long) hash << 32 | (row + 1);
-        if (++size * 2 > slots.length) {
-            growSlots();
-        }
         return row;
     }
 
@@ -188,10 +145,12 @@ public final class RowTable {
         }
     }
 
-    /** Visits the rows in the order in which they were first added. */
+    /** Visits the rows in an order that depends only on the order of the adds. */
     public void forEach(IntConsumer visitor) {
-        for (int row = 0; row < end; row += rowBytes(seriesLength(row))) {
-            visitor.accept(row);
+        for (int row = 0; row < rows.end(); row = rows.after(row)) {
+            if (!rows.hasMoved(row)) {
+                visitor.accept(row);
+            }
         }
     }
 
@@ -202,8 +161,10 @@ public final class RowTable {
             return Bytes.EMPTY;
         }
         Encoder out = new Encoder();
-        for (int row = firstInBucket[bucket]; row != ABSENT; row = (int) INT.get(rows, row + NEXT_IN_BUCKET)) {
-            write(row, out);
+        for (int row = firstInBucket[bucket]; row != ABSENT; row = rows.nextInBucket(row)) {
+            if (!rows.hasMoved(row)) {
+                write(row, out);
+            }
         }
         return out.bytes();
     }
@@ -214,78 +175,72 @@ public final class RowTable {
             firstInBucket = new int[Partitioner.BUCKETS];
             Arrays.fill(firstInBucket, ABSENT);
         }
-        for (; indexedEnd < end; indexedEnd += rowBytes(seriesLength(indexedEnd))) {
+        for (; indexedEnd < rows.end(); indexedEnd = rows.after(indexedEnd)) {
             int home = bucket(indexedEnd);
-            INT.set(rows, indexedEnd + NEXT_IN_BUCKET, firstInBucket[home]);
+            rows.setNextInBucket(indexedEnd, firstInBucket[home]);
             firstInBucket[home] = indexedEnd;
         }
     }
 
     public long count(int row) {
-        return (long) LONG.get(rows, row + COUNT);
+        return rows.count(row);
     }
 
+    /** See {@link RowState#amount}. */
     public BigDecimal sum(int row) {
-        BigDecimal narrow = BigDecimal.valueOf((long) LONG.get(rows, row + UNSCALED), rows[row + SCALE]);
-        return rows[row + HAS_OVERFLOW] == 0 ? narrow : narrow.add(overflow.get(row));
+        return rows.amount(row);
     }
 
-    /** A quick test. Rows that fail it may still be equal. */
-    public boolean isPlainlyEqual(int row, RowTable other, int otherRow) {
-        return rows[row + HAS_OVERFLOW] == 0
-                && Arrays.equals(
-                        rows,
-                        row + COUNT,
-                        row + NEXT_IN_BUCKET,
-                        other.rows,
-                        otherRow + COUNT,
-                        otherRow + NEXT_IN_BUCKET)
-                && Arrays.equals(rows, row + SCALE, row + SERIES, other.rows, otherRow + SCALE, otherRow + SERIES);
+    public Aggregate aggregate(int row) {
+        return rows.aggregate(row);
+    }
+
+    /** A copy. That of {@link #ABSENT} is empty. */
+    public RowState state(int row) {
+        return row == ABSENT ? new RowState() : rows.read(row, new RowState());
+    }
+
+    /** Whether two rows of one series hold the same, however their amounts are spelled. Either may be {@link #ABSENT}. */
+    public boolean isEqual(int row, RowTable other, int otherRow) {
+        return (row != ABSENT && otherRow != ABSENT && rows.isPlainlyEqual(row, other.rows, otherRow))
+                || state(row).isEqualTo(other.state(otherRow));
     }
 
     public int bucket(int row) {
         Bytes tenant = series(row).getBytes();
-        return Partitioner.bucket(rows, tenant.offset(), tenant.length());
+        return Partitioner.bucket(tenant.array(), tenant.offset(), tenant.length());
     }
 
-    /** Gives the tenant and then the meter. */
+    /** Gives the tenant, and then the bytes of its {@link #key}. */
     public Decoder series(int row) {
-        return new Decoder(new Bytes(rows, row + SERIES, seriesLength(row)));
+        return new Decoder(seriesBytes(row));
+    }
+
+    public RowKey key(int row) {
+        return RowKey.read(RowArena.keyOf(seriesBytes(row)));
+    }
+
+    Bytes seriesBytes(int row) {
+        return rows.series(row);
     }
 
     /** Appends a row to a block, for {@link RowReader}. */
     public void write(int row, Encoder out) {
-        Amount sum = new Amount();
-        if (rows[row + HAS_OVERFLOW] == 0) {
-            sum.set((long) LONG.get(rows, row + UNSCALED), rows[row + SCALE]);
-        } else {
-            sum.set(sum(row));
-        }
-        RowReader.write(out, rows, row + SERIES, seriesLength(row), count(row), sum);
+        state(row).write(out.putRaw(seriesBytes(row)));
     }
 
     /** Every row, as one block. */
     public Bytes encode() {
-        Encoder out = new Encoder(end - size * (SERIES / 2));
-        forEach(row -> write(row, out));
+        Encoder out = new Encoder(rows.end() - size * SAVED_BYTES);
+        RowState state = new RowState();
+        forEach(row -> rows.read(row, state).write(out.putRaw(seriesBytes(row))));
         return out.bytes();
     }
 
     /** Copies the rows as they are now, which is quick, so that another thread can {@link #encode} them. */
     public Supplier<Bytes> encodeLater() {
-        RowTable copy = new RowTable();
-        copy.rows = Arrays.copyOf(rows, end);
-        copy.end = end;
+        RowTable copy = new RowTable(rows.copy());
         copy.size = size;
-        copy.overflow.putAll(overflow);
         return copy::encode;
-    }
-
-    private int seriesLength(int row) {
-        return (char) CHAR.get(rows, row + SERIES_LENGTH);
-    }
-
-    private static int rowBytes(int seriesLength) {
-        return SERIES + ((seriesLength + 7) & ~7);
     }
 }

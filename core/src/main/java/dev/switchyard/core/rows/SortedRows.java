@@ -1,13 +1,15 @@
 package dev.switchyard.core.rows;
 
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Rows in order of their tenants' and then their meters' bytes, with no object for each. Comparing names would miss the
+ * Rows in order of their tenants' and then their keys' bytes, with no object for each. Comparing names would miss the
  * cache at every step, so it sorts plain numbers: a few letters of each name, and then the next few where those tie.
  */
 public final class SortedRows {
@@ -27,6 +29,7 @@ public final class SortedRows {
     private final Bytes all;
     private int[] starts = new int[8];
     private int size;
+    private boolean hasMembers;
     /** Some letters, above the row's number. */
     private final long[] order;
     /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
@@ -37,6 +40,7 @@ public final class SortedRows {
         for (RowReader row = reader(); row.next(); size++) {
             starts = size < starts.length ? starts : Arrays.copyOf(starts, 2 * size);
             starts[size] = row.seriesOffset();
+            hasMembers |= !row.isPlain() && row.aggregate() == Aggregate.DISTINCT;
         }
         order = new long[size];
         Arrays.setAll(order, row -> row);
@@ -72,7 +76,7 @@ public final class SortedRows {
 
     private static long lettersOf(RowReader row, int depth) {
         Bytes tenant = row.tenantBytes();
-        Bytes meter = row.meterBytes();
+        Bytes meter = row.keyBytes();
         long letters = 0;
         for (int at = depth; at < depth + LETTERS; at++) {
             int letter = at < tenant.length()
@@ -84,11 +88,31 @@ public final class SortedRows {
     }
 
     private static int letter(Bytes name, int at) {
-        return at < name.length() ? END_OF_TENANT + 1 + (name.array()[name.offset() + at] & 0xFF) : 0;
+        return at < name.length() ? END_OF_TENANT + 1 + RowKey.rank(name.array()[name.offset() + at]) : 0;
     }
 
     public int size() {
         return size;
+    }
+
+    /** Whether there are rows that {@link RowFolder} would join. */
+    public boolean hasMembers() {
+        return hasMembers;
+    }
+
+    /** Gives a range of them as readers see them. */
+    public void fold(int from, int until, Consumer<Row> out) {
+        RowFolder folder = new RowFolder(out);
+        RowReader row = reader();
+        for (int i = from; i < until; i++) {
+            folder.add(moveTo(i, row));
+        }
+        folder.flush();
+    }
+
+    /** All the rows, in no order. */
+    public Bytes block() {
+        return all;
     }
 
     /** One for {@link #moveTo}. */

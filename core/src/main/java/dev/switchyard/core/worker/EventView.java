@@ -77,6 +77,11 @@ final class EventView implements Event {
     }
 
     @Override
+    public boolean hasValue() {
+        return !reader.value().isAbsent();
+    }
+
+    @Override
     public Map<String, @Nullable Object> data() {
         Map<String, @Nullable Object> data = new LinkedHashMap<>();
         if (rest().get("data") instanceof Map<?, ?> members) {

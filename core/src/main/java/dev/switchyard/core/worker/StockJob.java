@@ -36,7 +36,7 @@ public final class StockJob implements Job {
 
     @Override
     public void process(Event event, Meters meters) {
-        if (scale == null) {
+        if (scale == null || !event.hasValue()) {
             meters.addAsSent();
         } else {
             meters.add(event.value().multiply(scale));

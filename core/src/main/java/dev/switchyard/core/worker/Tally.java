@@ -1,7 +1,7 @@
 package dev.switchyard.core.worker;
 
 import dev.switchyard.core.block.Names;
-import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Amount;
 import java.util.Arrays;
@@ -14,10 +14,17 @@ import org.jspecify.annotations.Nullable;
 final class Tally {
     private static final int SCALE_BITS = 8;
     private static final long SCALE_MASK = (1 << SCALE_BITS) - 1;
+    private static final int COUNT_SHIFT = 36;
+    private static final long ONE = 1L << COUNT_SHIFT;
+    private static final long ONE_WITHOUT_VALUE = ONE | 1L << SCALE_BITS;
 
     final RowTable byName = new RowTable();
+    private final RowState state = new RowState();
     private @Nullable Names names;
-    /** Two words for each number: the count and the scale; and the unscaled sum. */
+    /**
+     * Two words for each number: the count, how many of those had no value, and the scale; and the unscaled sum. A cell
+     * starts over once its count reaches the sign bit.
+     */
     private long[] cells = new long[0];
     /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
     long touched;
@@ -53,23 +60,24 @@ final class Tally {
         }
         long head = cells[2 * series];
         int scale = (int) (head & SCALE_MASK);
+        long one = amount.isAbsent() ? ONE_WITHOUT_VALUE : ONE;
         try {
-            if (amount.scale() <= scale) {
+            if (amount.scale() <= scale && head >= 0) {
                 cells[2 * series + 1] = Math.addExact(cells[2 * series + 1], amount.unscaledAt(scale));
-                cells[2 * series] = head + (1 << SCALE_BITS);
+                cells[2 * series] = head + one;
                 return;
             }
         } catch (ArithmeticException tooLarge) {
             // The cell starts over, as it does for a finer scale.
         }
         evict(from, series);
-        cells[2 * series] = 1L << SCALE_BITS | amount.scale();
+        cells[2 * series] = one | amount.scale();
         cells[2 * series + 1] = amount.unscaled();
     }
 
     private void evict(Names from, int series) {
         if (count(series) > 0) {
-            byName.add(from.array(), from.offset(series), from.length(series), count(series), sum(series));
+            byName.add(from.array(), from.offset(series), from.length(series), stateOf(series));
             cells[2 * series] = 0;
             cells[2 * series + 1] = 0;
         }
@@ -79,23 +87,20 @@ final class Tally {
         Names from = names;
         for (int series = 0; from != null && 2 * series < cells.length; series++) {
             if (count(series) > 0) {
-                RowReader.write(
-                        commit.row(windowStartS),
-                        from.array(),
-                        from.offset(series),
-                        from.length(series),
-                        count(series),
-                        sum(series));
+                stateOf(series)
+                        .write(commit.row(windowStartS).putRaw(from.array(), from.offset(series), from.length(series)));
             }
         }
         byName.forEach(row -> byName.write(row, commit.row(windowStartS)));
     }
 
     private long count(int series) {
-        return cells[2 * series] >>> SCALE_BITS;
+        return cells[2 * series] >>> COUNT_SHIFT;
     }
 
-    private Amount sum(int series) {
-        return new Amount().set(cells[2 * series + 1], (int) (cells[2 * series] & SCALE_MASK));
+    private RowState stateOf(int series) {
+        long head = cells[2 * series];
+        Amount sum = state.amount().set(cells[2 * series + 1], (int) (head & SCALE_MASK));
+        return state.set(count(series), sum).withoutValue((head & (ONE - 1)) >>> SCALE_BITS);
     }
 }

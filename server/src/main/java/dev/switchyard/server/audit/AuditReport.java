@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A window computed again from the log, beside what the ledger holds, both as of the same log time.
@@ -32,7 +33,8 @@ public record AuditReport(
             long ownerCount,
             String ownerSum,
             long otherCount,
-            String otherSum) {}
+            String otherSum,
+            @Nullable String detail) {}
 
     static AuditReport of(WindowHeader header, Map<String, String> builds, Comparison comparison) {
         List<Difference> differences = comparison.largest().stream()
@@ -43,7 +45,8 @@ public record AuditReport(
                         row.ownerCount(),
                         plain(row.ownerSum()),
                         row.otherCount(),
-                        plain(row.otherSum())))
+                        plain(row.otherSum()),
+                        row.detail()))
                 .toList();
         return new AuditReport(
                 Durations.format(header.window().sizeS()),

@@ -3,14 +3,13 @@ package dev.switchyard.server.audit;
 import dev.switchyard.core.ledger.Differences;
 import dev.switchyard.core.ledger.Origin;
 import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.Total;
+import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
-import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -29,7 +28,6 @@ import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcRegistry;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -110,7 +108,7 @@ public final class Audits {
     }
 
     private CompletableFuture<AuditReport> compare(
-            WindowHeader header, List<Total> totals, Epoch epoch, @Nullable String version) {
+            WindowHeader header, Totals totals, Epoch epoch, @Nullable String version) {
         Map<String, String> builds = new TreeMap<>();
         Queue<Order> orders = new LinkedBlockingQueue<>();
         (version == null ? epoch.owners() : Map.of(version, BucketSet.ALL)).forEach((name, buckets) -> {
@@ -169,12 +167,9 @@ public final class Audits {
                         pool);
     }
 
-    private static RowTable table(List<Total> totals) {
+    private static RowTable table(Totals totals) {
         RowTable table = new RowTable();
-        for (Total total : totals) {
-            Encoder series = new Encoder().putString(total.tenant()).putString(total.meter());
-            table.add(series.array(), 0, series.size(), total.count(), new Amount().set(total.sum()));
-        }
+        table.addAll(totals.rows().block());
         return table;
     }
 }

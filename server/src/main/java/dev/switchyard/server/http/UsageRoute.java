@@ -1,20 +1,17 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.core.ledger.Origin;
-import dev.switchyard.core.ledger.Total;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.rows.Row;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.LedgerClient;
-import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -37,12 +34,6 @@ final class UsageRoute {
             boolean sealed,
             List<WindowReply> windows,
             @Nullable Collection<MeterTotal> totals) {}
-
-    private record MeterTotal(String meter, long count, BigDecimal sum) {
-        MeterTotal plus(MeterTotal other) {
-            return new MeterTotal(meter, count + other.count, sum.add(other.sum));
-        }
-    }
 
     UsageRoute(LedgerClient ledger, Settings settings, Executor renderers) {
         this.ledger = ledger;
@@ -80,7 +71,6 @@ final class UsageRoute {
 
     private static Response render(List<WindowView> views, boolean incompleteWanted) {
         List<WindowReply> windows = new ArrayList<>();
-        Map<String, MeterTotal> totals = new TreeMap<>();
         boolean allFinal = true;
         boolean allSealed = true;
         for (WindowView view : views) {
@@ -92,12 +82,17 @@ final class UsageRoute {
                             ? WindowReply.pending(
                                     Instant.ofEpochSecond(view.window().startS()))
                             : WindowReply.of(header, view.origin(), false, view.totals()));
-            for (Total row : view.totals()) {
-                totals.merge(row.meter(), new MeterTotal(row.meter(), row.count(), row.sum()), MeterTotal::plus);
-            }
         }
         boolean complete = views.stream().noneMatch(view -> view.origin() == Origin.INCOMPLETE);
         String status = !allFinal ? "pending" : complete ? "final" : "incomplete";
-        return Response.json(new Usage(status, allSealed && complete, windows, allFinal ? totals.values() : null));
+        return Response.json(new Usage(status, allSealed && complete, windows, allFinal ? totalsOf(views) : null));
+    }
+
+    private static List<MeterTotal> totalsOf(List<WindowView> views) {
+        return Row.merged(
+                        views.stream().map(view -> view.totals().rows().block()).toList())
+                .stream()
+                .map(MeterTotal::of)
+                .toList();
     }
 }

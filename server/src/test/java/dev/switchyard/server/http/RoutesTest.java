@@ -99,7 +99,7 @@ class RoutesTest {
 
         node.answer("usage", List.of(done, done));
         assertThat(client.get(USAGE).json().get("totals"))
-                .hasToString("[{\"meter\":\"m\",\"count\":4,\"sum\":\"2000\"}]");
+                .hasToString("[{\"meter\":\"m\",\"count\":4,\"sum\":\"2000\",\"without_value\":0}]");
 
         node.answer("usage", List.of(done, new WindowView(HOUR, null, false, Totals.NONE)));
         assertThat(client.get(USAGE).json().has("totals")).isFalse();

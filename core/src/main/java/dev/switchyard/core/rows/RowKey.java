@@ -1,0 +1,128 @@
+package dev.switchyard.core.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.MalformedException;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What tells one of a tenant's stored rows from the others. A sum without dimensions is spelled as its meter's name
+ * alone. Any other goes on, with two bytes that UTF-8 never holds:
+ *
+ * <pre>meter END aggregate (FIELD name FIELD value)* END [member END]</pre>
+ *
+ * A distinct meter has a stored row for each member, so that no row grows with its input. {@link RowFolder} joins them.
+ *
+ * @param member null but for a distinct meter, whose events without a member have a row of their own
+ */
+public record RowKey(
+        String meter,
+        Aggregate aggregate,
+        SortedMap<String, String> dimensions,
+        @Nullable String member) {
+    static final byte END = (byte) 0xFE;
+    static final byte FIELD = (byte) 0xFF;
+
+    /** Their places here are stored. */
+    static final List<Aggregate> CODES =
+            List.of(Aggregate.SUM, Aggregate.MAX, Aggregate.MIN, Aggregate.LATEST, Aggregate.DISTINCT);
+
+    /** Appends the key with no length in front. */
+    public Encoder write(Encoder out) {
+        out.putRaw(Bytes.utf8(meter));
+        if (aggregate == Aggregate.SUM && dimensions.isEmpty()) {
+            return out;
+        }
+        out.putByte(END).putByte(CODES.indexOf(aggregate));
+        dimensions.forEach((name, value) ->
+                out.putByte(FIELD).putRaw(Bytes.utf8(name)).putByte(FIELD).putRaw(Bytes.utf8(value)));
+        out.putByte(END);
+        return member == null ? out : out.putRaw(Bytes.utf8(member)).putByte(END);
+    }
+
+    /** A tenant and this key, as a row begins. */
+    public Bytes seriesOf(String tenant) {
+        return new Encoder()
+                .putString(tenant)
+                .putBytes(write(new Encoder()).bytes())
+                .bytes();
+    }
+
+    public static RowKey read(Bytes key) {
+        if (isMeterAlone(key)) {
+            return new RowKey(text(key, key.offset()), Aggregate.SUM, Collections.emptySortedMap(), null);
+        }
+        Aggregate aggregate = aggregateOf(key);
+        SortedMap<String, String> dimensions = new TreeMap<>();
+        int at = textEnd(key, key.offset()) + 2;
+        while (at < key.end() && key.array()[at] == FIELD) {
+            int nameEnd = textEnd(key, at + 1);
+            dimensions.put(text(key, at + 1), text(key, nameEnd + 1));
+            at = textEnd(key, nameEnd + 1);
+        }
+        return new RowKey(
+                text(key, key.offset()), aggregate, dimensions, at + 1 < key.end() ? text(key, at + 1) : null);
+    }
+
+    /** Only the last byte matters, so it may also be given a whole series. */
+    static boolean isMeterAlone(byte[] key, int offset, int length) {
+        return length == 0 || key[offset + length - 1] != END;
+    }
+
+    private static boolean isMeterAlone(Bytes key) {
+        return isMeterAlone(key.array(), key.offset(), key.length());
+    }
+
+    static Bytes meterOf(Bytes key) {
+        return isMeterAlone(key) ? key : until(key, textEnd(key, key.offset()));
+    }
+
+    static Aggregate aggregateOf(Bytes key) {
+        if (isMeterAlone(key)) {
+            return Aggregate.SUM;
+        }
+        int at = textEnd(key, key.offset()) + 1;
+        int code = at < key.end() ? key.array()[at] & 0xFF : CODES.size();
+        if (code >= CODES.size()) {
+            throw new MalformedException("a row has an unknown aggregate");
+        }
+        return CODES.get(code);
+    }
+
+    /** What the rows of one distinct meter's members have in common. */
+    static Bytes withoutMember(Bytes key) {
+        int at = isMeterAlone(key) ? key.end() : textEnd(key, key.offset()) + 1;
+        while (at < key.end() && key.array()[at] != END) {
+            at++;
+        }
+        return until(key, Math.min(key.end(), at + 1));
+    }
+
+    /** Puts the two separators before every letter, so that keys sort by meter and then by dimensions. */
+    static int rank(byte letter) {
+        return (letter + 2) & 0xFF;
+    }
+
+    private static Bytes until(Bytes key, int end) {
+        return new Bytes(key.array(), key.offset(), end - key.offset());
+    }
+
+    private static String text(Bytes key, int from) {
+        return from >= key.end() ? "" : new String(key.array(), from, textEnd(key, from) - from, UTF_8);
+    }
+
+    private static int textEnd(Bytes key, int from) {
+        int at = from;
+        while (at < key.end() && key.array()[at] != END && key.array()[at] != FIELD) {
+            at++;
+        }
+        return at;
+    }
+}
