@@ -143,6 +143,12 @@ MISTAKES = {
     "log time follows the fastest clock": [
         ("ClusterClock", "votes.get((votes.size() - 1) / 2)", "votes.get(votes.size() - 1)"),
     ],
+    "log time follows a jump on which the clocks agree": [
+        ("ClusterClock", ".filter(clockMs -> isNear(clockMs, witnessesMs))", ""),
+    ],
+    "after all machines have restarted, log time crosses any gap": [
+        ("ClusterClock", "UNVOUCHED_MS = 6 * 3_600_000", "UNVOUCHED_MS = Long.MAX_VALUE"),
+    ],
     "a version retires by log time alone": [
         ("Tenure", "if (ledger == null ||", "if (endsAtS > 0) { return null; } if (ledger == null ||"),
     ],

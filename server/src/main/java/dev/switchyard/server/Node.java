@@ -33,10 +33,10 @@ import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.transport.Network;
+import dev.switchyard.transport.NodeTls;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
 import dev.switchyard.transport.RpcServer;
-import dev.switchyard.transport.Tls;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -80,7 +80,7 @@ public final class Node implements AutoCloseable {
         Settings settings = config.charter().settings();
         Clock wall = Clock.offset(Clock.systemUTC(), config.clockOffset());
         MemoryBudget budget = MemoryBudget.ofHeap();
-        Tls tls = config.tlsFolder() == null ? null : new Tls(config.tlsFolder());
+        NodeTls tls = config.tlsFolder() == null ? null : new NodeTls(config.tlsFolder());
         // Apart, so that a flood of clients cannot delay heartbeats.
         Network peerNetwork = keep(new Network(Math.min(4, CORES)));
         Network clientNetwork = keep(new Network(Math.min(8, CORES)));
@@ -99,8 +99,13 @@ public final class Node implements AutoCloseable {
         StrainGauge gauge = new StrainGauge();
         watcher.every(1000, gauge::look);
         WarmUp warmUp = new WarmUp();
-        Supplier<Vitals> vitals = () ->
-                new Vitals(disk.isLow(), memory.state(), gauge.strain(), warmUp.isRunning(), budget.limitsReached());
+        Supplier<Vitals> vitals = () -> new Vitals(
+                disk.isLow(),
+                memory.state(),
+                gauge.strain(),
+                warmUp.isRunning(),
+                budget.limitsReached(),
+                tls == null ? null : tls.expires());
         ControlPlane control =
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
         CommitSender sender = keep(new CommitSender(ledger));
@@ -128,6 +133,13 @@ public final class Node implements AutoCloseable {
         NodeMetrics metrics = new NodeMetrics();
         metrics.watch(budget);
         addGauges(metrics, disk, memory, partitions);
+        if (tls != null) {
+            watcher.every(1000, tls::refresh);
+            metrics.gauge(
+                    "switchyard_certificate_expiry_timestamp_seconds",
+                    "When this node's TLS certificate ends.",
+                    () -> tls.expires().getEpochSecond());
+        }
         Supplier<List<ReplicaStatus>> statuses =
                 () -> host.replicas().values().stream().map(Replica::status).toList();
         Ingest ingest =

@@ -11,24 +11,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Random faults. Any number overlap, except that only one machine's clock is ever wrong. */
+/** Random faults. Any number overlap. */
 final class Faults {
     private final World world;
     private final Cluster cluster;
-    private final Machine badClock;
+    private final ClockFaults clocks;
     private final List<Runnable> kinds = new ArrayList<>();
 
-    Faults(Cluster cluster) {
-        this.cluster = cluster;
+    Faults(Simulation simulation) {
+        cluster = simulation.cluster;
         world = cluster.world;
-        badClock = world.oneOf(cluster.control).machine;
+        clocks = new ClockFaults(simulation);
         kinds.add(this::elect);
         // A run has only some kinds, so that the rarer effects of each get their turn.
         List.<Runnable>of(
                         this::crash,
                         this::freeze,
                         this::cut,
-                        this::stepClock,
+                        clocks::stepOne,
+                        clocks::jumpAll,
                         this::outage,
                         this::slowFeed,
                         this::slowApply,
@@ -55,7 +56,7 @@ final class Faults {
     void heal() {
         world.note("healing");
         world.weather = Weather.CALM;
-        badClock.clockSkewMs = 0;
+        clocks.heal();
         for (Node node : cluster.nodes) {
             node.feedDelayMs = 0;
             node.losesCommits = false;
@@ -74,8 +75,12 @@ final class Faults {
     }
 
     private void crash() {
-        Machine machine = victim("crashes").machine;
+        Node node = victim("crashes");
+        Machine machine = node.machine;
         boolean emptyDisk = world.chance(0.3);
+        if (emptyDisk) {
+            clocks.restartMachine(node);
+        }
         machine.crash();
         later(() -> restart(machine, emptyDisk));
     }
@@ -93,11 +98,6 @@ final class Faults {
         later(() -> reconnect(machine));
     }
 
-    private void stepClock() {
-        badClock.clockSkewMs = world.oneOf(List.of(-1, 1)) * world.oneOf(List.of(0L, 700L, 90_000L, 86_400_000L));
-        world.note(badClock.name + "'s clock is off by " + badClock.clockSkewMs + " ms");
-    }
-
     private void outage() {
         if (world.chance(0.7)) {
             return;
@@ -106,6 +106,9 @@ final class Faults {
         boolean crashes = world.chance(0.5);
         world.note("every machine " + (crashes ? "is down" : "is frozen") + " for " + spanMs + " ms");
         world.skip(spanMs);
+        if (crashes && world.chance(0.5)) {
+            clocks.restartAllMachines(spanMs);
+        }
         if (crashes) {
             cluster.nodes.forEach(node -> node.machine.start(false));
         }

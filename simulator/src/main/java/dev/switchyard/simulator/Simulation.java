@@ -68,7 +68,7 @@ final class Simulation {
     /** Runs traffic, commands and faults for that long, and then demands a full recovery. Throws if a promise breaks. */
     void run(long troubleMs) {
         AtomicBoolean troubled = new AtomicBoolean(true);
-        Faults faults = new Faults(cluster);
+        Faults faults = new Faults(this);
         faults.start(client.machine, troubled::get);
         new Traffic(world, settings, client).start(troubled::get);
         new Operator(world, settings, client, referee.decisions).start(troubled::get);

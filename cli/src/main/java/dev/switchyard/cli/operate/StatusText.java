@@ -135,6 +135,7 @@ final class StatusText {
         if (status.degraded() != null) {
             text.append("\nThis status may be old or partial: " + Text.line(status.degraded()) + "\n");
         }
+        status.warnings().forEach(warning -> text.append("\nWARNING: " + Text.line(warning) + "\n"));
         long leaderless =
                 status.groups().stream().filter(group -> group.leader() == null).count();
         if (leaderless > 0) {

@@ -47,6 +47,14 @@ public final class Census {
         }
     }
 
+    /** Each witness's time less the monotonic clock. What a node has said stays true when it goes down. */
+    List<Long> witnessesMs() {
+        return heard.values().stream()
+                .filter(last -> last.beat().witnessedMs() != null)
+                .map(last -> Objects.requireNonNull(last.beat().witnessedMs()) - last.atMs())
+                .toList();
+    }
+
     /** The nodes that are up and have no memory for more identities. */
     List<String> full(long nowMs) {
         return full.stream().filter(node -> up(node, nowMs) != null).toList();

@@ -37,6 +37,10 @@ final class ClusterRules {
             return remove(remove.node(), objection);
         } else if (command instanceof Command.ReplaceAfter after) {
             return replaceAfter(after.seconds());
+        } else if (command instanceof Command.ConfirmTime confirmed) {
+            Refusal.ifAny(objection);
+            state.note(actor, "confirm_time", confirmed.time().toString(), null);
+            return Outcome.done("log time now follows the nodes' clocks", Map.of("time", confirmed.time()));
         }
         // The node itself has opened its gate by now, since control may have been waiting behind it.
         Command.DeclareCurrent declared = (Command.DeclareCurrent) command;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchyard.protocol.GroupId;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.RemoveNode.class, name = "remove_node"),
     @JsonSubTypes.Type(value = Command.ReplaceAfter.class, name = "replace_after"),
     @JsonSubTypes.Type(value = Command.DeclareCurrent.class, name = "declare_current"),
+    @JsonSubTypes.Type(value = Command.ConfirmTime.class, name = "confirm_time"),
     @JsonSubTypes.Type(value = Command.SetRetention.class, name = "set_retention")
 })
 public sealed interface Command {
@@ -145,6 +147,9 @@ public sealed interface Command {
 
     /** Opens the rejoin gate on a node, for one group or (null) for all that wait there. It needs no control leader. */
     record DeclareCurrent(String node, @Nullable GroupId group) implements Command {}
+
+    /** Lets log time follow the wall clocks over a jump or a long outage, if they show about this time. */
+    record ConfirmTime(Instant time) implements Command {}
 
     /**
      * Changes what is given, and keeps the rest.

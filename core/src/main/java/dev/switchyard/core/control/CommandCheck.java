@@ -74,6 +74,8 @@ public final class CommandCheck {
             node(remove.node());
         } else if (command instanceof Command.DeclareCurrent declare) {
             node(declare.node());
+        } else if (command instanceof Command.ConfirmTime confirmed) {
+            Refusal.unless(confirmed.time() != null, "give the present time");
         } else if (command instanceof Command.ReplaceAfter after) {
             Refusal.unless(
                     after.seconds() >= 5 && after.seconds() <= MAX_SPAN_S, "the delay must be from 5s to 100 years");

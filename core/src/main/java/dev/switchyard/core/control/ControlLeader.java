@@ -87,6 +87,9 @@ public final class ControlLeader {
     public void applied(Change change, long nowMs) {
         this.nowMs = nowMs;
         if (change instanceof Change.Order order) {
+            if (order.request().command() instanceof Command.ConfirmTime confirmed && order.objection() == null) {
+                clock.confirm(confirmed.time(), nowMs);
+            }
             desk.applied(order, nowMs);
         } else if (change instanceof Change.Moves) {
             orderMoves();
@@ -129,6 +132,11 @@ public final class ControlLeader {
     /** The groups in which a node should stand first, if their leaders are lost; null until every node has had time to speak. */
     public @Nullable List<GroupId> heirships(String node) {
         return heirs == null ? null : heirs.getOrDefault(node, List.of());
+    }
+
+    /** For every node's {@link TimeWitness}. */
+    public ClockNews clockNews(long nowMs) {
+        return clock.news(nowMs);
     }
 
     /** A partition takes no events while it has a replica on one of these, since a follower remembers them too. */
@@ -174,20 +182,33 @@ public final class ControlLeader {
         this.nowMs = nowMs;
         long offsetMs = clock.offsetMs().orElse(0);
         return new StatusReport(
-                        charter, state.timeline, state.config, state.roster, census, recentLedger(), offsetMs, nowMs)
+                        charter,
+                        state.timeline,
+                        state.config,
+                        state.roster,
+                        census,
+                        recentLedger(),
+                        offsetMs,
+                        clock.trouble(),
+                        nowMs)
                 .status(askedMs, driver.waiting(), null);
     }
 
     private long tick() {
         Roster roster = state.roster;
-        clock.vote(Stream.concat(roster.nodesOf(GroupId.CONTROL).stream(), roster.seats().keySet().stream())
+        List<Long> clocksMs = Stream.concat(roster.nodesOf(GroupId.CONTROL).stream(), roster.seats().keySet().stream())
                 .distinct()
                 .limit(TIMEKEEPERS)
                 .map(node -> census.up(node, nowMs))
                 .filter(heard -> heard != null && nowMs - heard.atMs() < CLOCK_FRESH_MS)
                 .map(heard -> Objects.requireNonNull(heard).clockOffsetMs())
-                .toList());
-        if (clock.offsetMs().isEmpty()) {
+                .toList();
+        clock.vote(
+                new ClusterClock.Readings(clocksMs, census.witnessesMs(), census.complete(roster, nowMs)),
+                Math.max(tickedS, state.timeS()),
+                nowMs);
+        ClockTrouble trouble = clock.trouble();
+        if (clock.offsetMs().isEmpty() || (trouble != null && trouble.stopped())) {
             return Long.MAX_VALUE;
         }
         long timeMs = nowMs + clock.offsetMs().getAsLong();
@@ -248,6 +269,8 @@ public final class ControlLeader {
             objection = Tenure.objection(state.timeline, retire.version(), state.settings, recentLedger());
         } else if (request.command() instanceof Command.RemoveNode remove && census.up(remove.node(), nowMs) != null) {
             objection = remove.node() + " is running and would join again; stop it first";
+        } else if (request.command() instanceof Command.ConfirmTime confirmed) {
+            objection = clock.objection(confirmed.time(), nowMs);
         }
         return new Change.Order(request, state.config.revision(), buckets, objection);
     }

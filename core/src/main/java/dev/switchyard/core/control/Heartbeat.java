@@ -2,6 +2,7 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.ReplicaStatus;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param strain null from a release that does not measure it
  * @param warmingUp whether it is still compiling the code that a partition's leader runs
  * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
+ * @param witnessedMs the time by its {@link TimeWitness}; null if that cannot tell
+ * @param certificateExpires null without TLS
  */
 public record Heartbeat(
         Member member,
@@ -26,7 +29,9 @@ public record Heartbeat(
         @Nullable Memory memory,
         @Nullable Strain strain,
         boolean warmingUp,
-        List<String> limitsReached) {
+        List<String> limitsReached,
+        @Nullable Long witnessedMs,
+        @Nullable Instant certificateExpires) {
     /** A move copies a whole log, so few run into a node at once. */
     public static final int MOVES_INTO_A_NODE = 2;
 
@@ -55,7 +60,24 @@ public record Heartbeat(
 
     /** Of a node with room. */
     public Heartbeat(
-            Member member, long wallMs, long configRevision, List<ReplicaStatus> replicas, List<WorkerReport> workers) {
-        this(member, wallMs, configRevision, replicas, workers, false, Memory.SPARE, null, false, List.of());
+            Member member,
+            long wallMs,
+            @Nullable Long witnessedMs,
+            long configRevision,
+            List<ReplicaStatus> replicas,
+            List<WorkerReport> workers) {
+        this(
+                member,
+                wallMs,
+                configRevision,
+                replicas,
+                workers,
+                false,
+                Memory.SPARE,
+                null,
+                false,
+                List.of(),
+                witnessedMs,
+                null);
     }
 }

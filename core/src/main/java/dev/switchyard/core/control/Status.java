@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caughtUp whether every replica is current, so that it is safe to restart a node
  * @param degraded why this status may be old or partial, such as control having no leader; null if it is neither
+ * @param warnings what an operator must see to, such as clocks that have jumped
  * @param ramp the last ramp, also when it has ended
  * @param ledgerFull why workers are held back, if they are
  */
@@ -23,6 +24,7 @@ public record Status(
         long epoch,
         boolean caughtUp,
         @Nullable String degraded,
+        List<String> warnings,
         Settings settings,
         Retention retention,
         List<Version> versions,
@@ -111,6 +113,7 @@ public record Status(
      * @param memoryLow whether it is so short of memory for identities that it is given no partitions
      * @param slow whether its leaders have kept senders waiting of late, so that it leads less than its share
      * @param limitsReached the accounts of its memory budget that were full in the last minute, and who paid
+     * @param certificateExpires null without TLS, or while the node is down
      */
     public record Node(
             String name,
@@ -125,7 +128,8 @@ public record Status(
             boolean diskLow,
             boolean memoryLow,
             boolean slow,
-            List<String> limitsReached) {}
+            List<String> limitsReached,
+            @Nullable Instant certificateExpires) {}
 
     /** {@code movingTo} is where its replicas are going, while one is being moved. */
     public record Group(

@@ -36,6 +36,7 @@ public record StatusReport(
         Census census,
         @Nullable LedgerSummary ledger,
         long clockOffsetMs,
+        @Nullable ClockTrouble clockTrouble,
         long nowMs) {
     /**
      * Makes the status.
@@ -50,12 +51,14 @@ public record StatusReport(
                 .toList();
         boolean caughtUp =
                 degraded == null && timeline.timeS() > 0 && groups.stream().allMatch(group -> caughtUp(group, askedMs));
+        List<Status.Node> nodes = nodes(groups);
         return new Status(
                 charter.clusterId(),
                 Words.time(timeline.timeS()),
                 timeline.routing().newestNumber(),
                 caughtUp,
                 degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
+                warnings(nodes),
                 charter.settings(),
                 config.retention(),
                 config.versions().stream()
@@ -66,12 +69,22 @@ public record StatusReport(
                 stuck(),
                 ledger != null && ledger.memory().holding() ? ledgerFull(ledger.memory()) : null,
                 ledger == null ? List.of() : lanes(ledger),
-                nodes(groups),
+                nodes,
                 groups,
                 waiting(),
                 config.tokens().values().stream()
                         .sorted(Comparator.comparing(Grant::name))
                         .toList());
+    }
+
+    private List<String> warnings(List<Status.Node> nodes) {
+        List<String> warnings = new ArrayList<>();
+        if (clockTrouble != null) {
+            warnings.add(clockTrouble.message());
+        }
+        CertificateWarning.of(nodes, Instant.ofEpochMilli(nowMs + clockOffsetMs))
+                .ifPresent(warnings::add);
+        return warnings;
     }
 
     private boolean caughtUp(Status.Group group, long askedMs) {
@@ -222,7 +235,8 @@ public record StatusReport(
                     census.diskLow(name, nowMs),
                     census.shortOfMemory(name, nowMs),
                     census.strain(name, nowMs).slowOfLate(),
-                    heard == null ? List.of() : heard.beat().limitsReached()));
+                    heard == null ? List.of() : heard.beat().limitsReached(),
+                    heard == null ? null : heard.beat().certificateExpires()));
         }
         return nodes;
     }

@@ -217,7 +217,7 @@ class MembershipTest {
     void aNameCanMoveToAnotherAddressOnlyWhileItsNodeIsDown() {
         Rig rig = new Rig();
         Member moved = new Member("n1", "elsewhere", 7400, null);
-        assertThat(rig.leader.hear(new Heartbeat(moved, 0, 0, List.of(), List.of()), rig.nowMs))
+        assertThat(rig.leader.hear(new Heartbeat(moved, 0, null, 0, List.of(), List.of()), rig.nowMs))
                 .contains("pick another name");
         rig.nodes.put("n1", moved);
         rig.runUntil(() -> rig.state.roster().members().contains(moved));
@@ -228,7 +228,7 @@ class MembershipTest {
         Rig rig = new Rig();
         ReplicaStatus gated = new ReplicaStatus(
                 GroupId.LEDGER, false, null, 1, 1, List.of("n0", "n1", "n2"), List.of("n2"), false, false);
-        rig.leader.hear(new Heartbeat(rig.nodes.get("n1"), 0, 0, List.of(gated), List.of()), rig.nowMs);
+        rig.leader.hear(new Heartbeat(rig.nodes.get("n1"), 0, null, 0, List.of(gated), List.of()), rig.nowMs);
         assertThat(rig.status().caughtUp()).isFalse();
         assertThat(rig.status().waiting())
                 .singleElement()

@@ -18,6 +18,7 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,6 +49,10 @@ final class Rig {
     final Set<String> behindInLedger = new HashSet<>();
     final Set<String> down = new HashSet<>();
     final Map<String, Long> skewMs = new HashMap<>();
+    /** A machine that restarts loses its own. */
+    final Map<String, TimeWitness> witnesses = new HashMap<>();
+
+    final Map<String, Instant> certificates = new HashMap<>();
     final Map<GroupId, List<String>> replicas = new TreeMap<>();
     final Map<GroupId, String> leaders = new TreeMap<>();
     final Map<Lane, Long> frozenAtS = new HashMap<>();
@@ -213,6 +218,8 @@ final class Rig {
         nodes.forEach((name, member) -> {
             if (!down.contains(name)) {
                 long wallMs = START_S * 1000 + nowMs + skewMs.getOrDefault(name, 0L);
+                TimeWitness witness = witnesses.computeIfAbsent(name, booted -> new TimeWitness(null));
+                witness.hear(leader.clockNews(nowMs), wallMs, nowMs);
                 leader.hear(
                         new Heartbeat(
                                 member,
@@ -224,7 +231,9 @@ final class Rig {
                                 memories.getOrDefault(name, Heartbeat.Memory.SPARE),
                                 strains.get(name),
                                 warmingUp.contains(name),
-                                List.of()),
+                                List.of(),
+                                witness.timeMs(nowMs),
+                                certificates.get(name)),
                         nowMs);
                 for (Errand errand : leader.takeErrands(name)) {
                     replicas.compute(

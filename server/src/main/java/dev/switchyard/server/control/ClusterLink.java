@@ -1,5 +1,6 @@
 package dev.switchyard.server.control;
 
+import dev.switchyard.core.control.ClockTrouble;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Retention;
@@ -20,6 +21,10 @@ public interface ClusterLink {
     Map<String, Build> builds();
 
     Retention retention();
+
+    /** Why log time does not follow the wall clocks; null if it does, or if control has no leader. */
+    @Nullable
+    ClockTrouble clockTrouble();
 
     /** Every node, those that are down included. */
     List<Member> members();

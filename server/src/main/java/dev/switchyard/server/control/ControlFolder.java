@@ -91,6 +91,10 @@ final class ControlFolder {
         return root.resolve("view");
     }
 
+    Path witness() {
+        return root.resolve("witness.json");
+    }
+
     Path jars() {
         return root.resolve("jars");
     }

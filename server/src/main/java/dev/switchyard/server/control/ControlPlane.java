@@ -2,6 +2,7 @@ package dev.switchyard.server.control;
 
 import dev.switchyard.client.internal.Failures;
 import dev.switchyard.client.internal.Loops;
+import dev.switchyard.core.control.ClockTrouble;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
 import dev.switchyard.core.control.Grant;
@@ -60,6 +61,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private final ControlFolder folder;
     private final ScheduledExecutorService disk = Loops.start("control-disk");
     private final ViewCopy copy;
+    private final NodeClock clock;
     private final Steward steward;
     private final Poller poller;
     private final Jars jars;
@@ -87,8 +89,9 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         this.ledger = ledger;
         folder = new ControlFolder(config);
         copy = new ViewCopy(config.charter(), folder.view(), disk);
-        steward = new Steward(config, copy, wallMs, workers, vitals);
-        poller = new Poller(config, rpc, copy, steward);
+        clock = new NodeClock(folder.witness(), wallMs, disk);
+        steward = new Steward(config, copy, clock, workers, vitals);
+        poller = new Poller(config, rpc, copy, steward, clock);
         jars = new Jars(folder.jars(), caller, disk);
         register(peers);
     }
@@ -134,6 +137,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public Map<String, Build> builds() {
         return copy.get().config().builds();
+    }
+
+    @Override
+    public @Nullable ClockTrouble clockTrouble() {
+        return clock.trouble();
     }
 
     @Override

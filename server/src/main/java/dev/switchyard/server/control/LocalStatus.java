@@ -41,6 +41,7 @@ final class LocalStatus {
                                 census,
                                 null,
                                 own.wallMs() - askedMs,
+                                null,
                                 Loops.nowMs())
                         .status(askedMs, null, degraded));
     }

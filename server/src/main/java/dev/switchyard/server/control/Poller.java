@@ -2,6 +2,7 @@ package dev.switchyard.server.control;
 
 import dev.switchyard.client.internal.Failures;
 import dev.switchyard.client.internal.Loops;
+import dev.switchyard.core.control.ClockNews;
 import dev.switchyard.core.control.Errand;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Roster;
@@ -43,6 +44,7 @@ final class Poller implements AutoCloseable {
     private final Rpc rpc;
     private final ViewCopy copy;
     private final Steward steward;
+    private final NodeClock clock;
     private final ScheduledExecutorService loop = Loops.start("control-poller");
     private final Set<String> polling = new HashSet<>();
     private @Nullable String leader;
@@ -52,11 +54,12 @@ final class Poller implements AutoCloseable {
     private long searchAtMs;
     private long peekAtMs;
 
-    Poller(NodeConfig config, Rpc rpc, ViewCopy copy, Steward steward) {
+    Poller(NodeConfig config, Rpc rpc, ViewCopy copy, Steward steward, NodeClock clock) {
         this.config = config;
         this.rpc = rpc;
         this.copy = copy;
         this.steward = steward;
+        this.clock = clock;
     }
 
     void start() {
@@ -142,10 +145,12 @@ final class Poller implements AutoCloseable {
         if (ticked || leader == null) {
             leader = address;
         }
+        ClockNews news = in.getJson(ClockNews.class);
         if (address.equals(leader)) {
+            clock.hear(news);
             poll(address);
             steward.run(List.of(in.getJson(Errand[].class)));
-            fullNodes = in.hasMore() ? Set.of(in.getJson(String[].class)) : Set.of();
+            fullNodes = Set.of(in.getJson(String[].class));
             if (in.hasMore()) {
                 steward.nameHeir(Set.of(in.getJson(GroupId[].class)));
             }

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +30,7 @@ final class Steward {
 
     private final NodeConfig config;
     private final ViewCopy copy;
-    private final LongSupplier wallMs;
+    private final NodeClock clock;
     private final Supplier<List<WorkerReport>> workers;
     private final Supplier<Vitals> vitals;
     private final Set<GroupId> busy = ConcurrentHashMap.newKeySet();
@@ -40,13 +39,13 @@ final class Steward {
     Steward(
             NodeConfig config,
             ViewCopy copy,
-            LongSupplier wallMs,
+            NodeClock clock,
             Supplier<List<WorkerReport>> workers,
             Supplier<Vitals> vitals) {
         this.vitals = vitals;
         this.config = config;
         this.copy = copy;
-        this.wallMs = wallMs;
+        this.clock = clock;
         this.workers = workers;
     }
 
@@ -61,7 +60,7 @@ final class Steward {
         Vitals now = vitals.get();
         return new Heartbeat(
                 config.self(),
-                wallMs.getAsLong(),
+                clock.wallMs(),
                 copy.get().config().revision(),
                 statuses,
                 reports,
@@ -69,7 +68,9 @@ final class Steward {
                 now.memory(),
                 now.strain(),
                 now.warmingUp(),
-                now.limitsReached());
+                now.limitsReached(),
+                clock.witnessedMs(),
+                now.certificateExpires());
     }
 
     /** Creates the founding replicas that are missing, unless the cluster knows that this node has run before. */

@@ -190,6 +190,7 @@ final class Term {
 
     private void answer(Held poll) {
         Encoder out = writer.update(view(), poll.has())
+                .putJson(leader.clockNews(Loops.nowMs()))
                 .putJson(leader.takeErrands(poll.node()))
                 .putJson(leader.fullNodes(Loops.nowMs()));
         Optional.ofNullable(leader.heirships(poll.node())).ifPresent(out::putJson);

@@ -1,7 +1,9 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Heartbeat;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node's {@link Heartbeat} says of its machine. */
 public record Vitals(
@@ -9,4 +11,5 @@ public record Vitals(
         Heartbeat.Memory memory,
         Heartbeat.Strain strain,
         boolean warmingUp,
-        List<String> limitsReached) {}
+        List<String> limitsReached,
+        @Nullable Instant certificateExpires) {}

@@ -1,5 +1,6 @@
 package dev.switchyard.server.http;
 
+import dev.switchyard.core.control.ClockTrouble;
 import dev.switchyard.server.metrics.NodeMetrics;
 import java.time.Duration;
 import java.util.List;
@@ -46,10 +47,18 @@ final class MonitoringRoutes {
 
     private Response readiness() {
         Tick tick = lastTick;
-        if (tick.logTimeS() == 0 || System.nanoTime() - tick.seenAtNs() > MAX_SILENCE.toNanos()) {
-            throw new Problem(503, "log time is not advancing on this node: it cannot reach a control leader");
+        ClockTrouble trouble = node.link().clockTrouble();
+        if ((trouble != null && trouble.stopped())
+                || tick.logTimeS() == 0
+                || System.nanoTime() - tick.seenAtNs() > MAX_SILENCE.toNanos()) {
+            throw new Problem(
+                    503,
+                    trouble != null
+                            ? trouble.message()
+                            : "log time is not advancing on this node: it cannot reach a control leader");
         }
-        return Response.json(Map.of("status", "ready"));
+        return Response.json(
+                trouble == null ? Map.of("status", "ready") : Map.of("status", "ready", "warning", trouble.message()));
     }
 
     /** The node's own metrics matter most when the cluster does not answer, so neither part is required. */

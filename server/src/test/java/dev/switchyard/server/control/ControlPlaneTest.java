@@ -147,7 +147,7 @@ class ControlPlaneTest {
                 () -> 0,
                 List::of,
                 () -> new Vitals(
-                        false, Heartbeat.Memory.SPARE, new Heartbeat.Strain(0, false, false), false, List.of()));
+                        false, Heartbeat.Memory.SPARE, new Heartbeat.Strain(0, false, false), false, List.of(), null));
         plane.start(new Host());
         return plane;
     }

@@ -2,6 +2,7 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.Log;
 import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ClockNews;
 import dev.switchyard.core.control.ClusterClock;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlLeader;
@@ -102,9 +103,11 @@ public final class ControlReplica extends Replica<Bytes> {
         }
     }
 
-    void hear(Heartbeat beat) {
+    void hear(Heartbeat beat, Node from) {
         if (leader != null) {
             leader.hear(beat, world.nowMs());
+            ClockNews news = leader.clockNews(world.nowMs());
+            machine.send(from.machine, () -> from.hear(news));
         }
     }
 

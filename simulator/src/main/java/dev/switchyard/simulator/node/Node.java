@@ -1,10 +1,12 @@
 package dev.switchyard.simulator.node;
 
+import dev.switchyard.core.control.ClockNews;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Heartbeat;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.TimeWitness;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Timeline;
@@ -47,6 +49,7 @@ public final class Node {
     private final List<Runnable> timelineReaders = new ArrayList<>();
     private Timeline timeline = Timeline.EMPTY;
     private Config config;
+    private TimeWitness witness = new TimeWitness(null);
     private Map<String, Build> builds = Map.of();
 
     Node(Cluster cluster, Member member) {
@@ -64,6 +67,19 @@ public final class Node {
         builds = Map.of();
         stuck.clear();
         machine.after(cluster.world.between(0, 500), () -> machine.every(HEARTBEAT_MS, () -> true, this::beat));
+    }
+
+    /** As when its machine restarts, or its disk is lost. */
+    public void forgetElapsedTime() {
+        witness = new TimeWitness(null);
+    }
+
+    public boolean canVouchForTime() {
+        return witness.bootedAtMs() != null;
+    }
+
+    void hear(ClockNews news) {
+        witness.hear(news, machine.wallMs(), cluster.world.nowMs());
     }
 
     CommitSender senderFor(int partition) {
@@ -118,10 +134,11 @@ public final class Node {
             }
         });
         List<ReplicaStatus> statuses = replicas.stream().map(Replica::status).toList();
-        Heartbeat beat = new Heartbeat(member, machine.wallMs(), config.revision(), statuses, workers);
+        Heartbeat beat = new Heartbeat(
+                member, machine.wallMs(), witness.timeMs(cluster.world.nowMs()), config.revision(), statuses, workers);
         for (ControlReplica control : cluster.control) {
             if (control.isLeading()) {
-                machine.send(control.machine, () -> control.hear(beat));
+                machine.send(control.machine, () -> control.hear(beat, this));
             }
         }
     }

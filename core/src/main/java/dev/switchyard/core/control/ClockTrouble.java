@@ -1,0 +1,42 @@
+package dev.switchyard.core.control;
+
+import dev.switchyard.protocol.Durations;
+import java.time.Instant;
+
+/**
+ * Why log time does not follow the wall clocks, and what an operator can do.
+ *
+ * @param stopped whether log time stands still meanwhile
+ */
+public record ClockTrouble(boolean stopped, String message) {
+    private static final String CONFIRM =
+            "If they are wrong, put them right. If it really is %1$s, run: switchyard confirm-time %1$s";
+
+    static ClockTrouble jumped(long byMs, Instant clocks) {
+        return new ClockTrouble(
+                false,
+                "The nodes' wall clocks have jumped %s by %s. Log time does not follow them, and runs on by elapsed time. "
+                                .formatted(byMs > 0 ? "forward" : "back", span(byMs))
+                        + CONFIRM.formatted(clocks));
+    }
+
+    static ClockTrouble longOutage(long forMs, Instant clocks) {
+        return new ClockTrouble(
+                true,
+                "Log time stands still: the nodes' wall clocks are %s ahead of it, and no node can tell whether that much time has passed. "
+                                .formatted(span(forMs))
+                        + CONFIRM.formatted(clocks));
+    }
+
+    static ClockTrouble aheadOfClocks(long byMs) {
+        return new ClockTrouble(
+                true,
+                ("Log time stands still: it is %s ahead of the nodes' wall clocks, and never goes back. If they are wrong, "
+                                + "put them right. If not, wait that long, or back up this cluster and restore into a new one.")
+                        .formatted(span(byMs)));
+    }
+
+    private static String span(long ms) {
+        return Durations.format(Math.round(Math.abs(ms) / 1000.0));
+    }
+}

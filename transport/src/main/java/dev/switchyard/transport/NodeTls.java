@@ -1,0 +1,166 @@
+package dev.switchyard.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ApplicationProtocolNegotiator;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLSessionContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's TLS contexts, which follow the files in its folder. So a certificate is renewed with no restart. */
+public final class NodeTls {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeTls.class);
+
+    private final Path folder;
+    private volatile Loaded loaded;
+    private List<String> seen;
+
+    private record Loaded(SslContext server, SslContext mutualServer, SslContext mutualClient, Instant expires) {}
+
+    public NodeTls(Path folder) throws IOException {
+        this.folder = folder;
+        seen = contents();
+        loaded = load();
+    }
+
+    /** For a port that takes any client. */
+    public SslContext server() {
+        return new Newest(() -> loaded.server());
+    }
+
+    /** For a port that takes only other nodes. */
+    public SslContext mutualServer() {
+        return new Newest(() -> loaded.mutualServer());
+    }
+
+    /** For calls to other nodes. */
+    public SslContext mutualClient() {
+        return new Newest(() -> loaded.mutualClient());
+    }
+
+    /** When the certificate in use ends, or its authority's if that is sooner. */
+    public Instant expires() {
+        return loaded.expires();
+    }
+
+    /** Takes up changed files for new connections. While they are half copied, the old ones stay in use. */
+    public synchronized void refresh() {
+        List<String> now = contents();
+        if (now.equals(seen)) {
+            return;
+        }
+        seen = now;
+        try {
+            loaded = load();
+            LOG.info("Now using the certificate in {}, which ends at {}", folder, expires());
+        } catch (IOException e) {
+            LOG.warn("Keeping the certificate in use: {}", e.getMessage());
+        }
+    }
+
+    private List<String> contents() {
+        List<String> contents = new ArrayList<>();
+        for (String name : List.of("ca.pem", "node.pem", "node.key")) {
+            try {
+                contents.add(Files.readString(folder.resolve(name)));
+            } catch (IOException e) {
+                contents.add(e.toString());
+            }
+        }
+        return contents;
+    }
+
+    private Loaded load() throws IOException {
+        try {
+            X509Certificate own = Newest.certificates(folder.resolve("node.pem"))[0];
+            checkPair(own, Newest.key(folder.resolve("node.key")));
+            Instant authorityEnds = Arrays.stream(Newest.certificates(folder.resolve("ca.pem")))
+                    .map(authority -> authority.getNotAfter().toInstant())
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
+            Instant ends = own.getNotAfter().toInstant();
+            Tls files = new Tls(folder);
+            return new Loaded(
+                    files.server(),
+                    files.mutualServer(),
+                    files.mutualClient(),
+                    ends.isBefore(authorityEnds) ? ends : authorityEnds);
+        } catch (GeneralSecurityException | IOException | RuntimeException e) {
+            throw new IOException("cannot use the certificate in " + folder + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static void checkPair(X509Certificate certificate, PrivateKey key) throws GeneralSecurityException {
+        String kind = key.getAlgorithm();
+        Signature signature = Signature.getInstance(
+                kind.equals("EC") ? "SHA256withECDSA" : kind.equals("RSA") ? "SHA256withRSA" : kind);
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        if (!signature.verify(signed)) {
+            throw new GeneralSecurityException("node.key is not the key of node.pem");
+        }
+    }
+
+    /** Hands each new connection to the newest context. Netty lends its readers of PEM files only to such a subclass. */
+    @SuppressWarnings("deprecation") // The negotiator is deprecated, but abstract.
+    private static final class Newest extends SslContext {
+        private final Supplier<SslContext> context;
+
+        Newest(Supplier<SslContext> context) {
+            this.context = context;
+        }
+
+        static X509Certificate[] certificates(Path file) throws GeneralSecurityException {
+            return toX509Certificates(file.toFile());
+        }
+
+        static PrivateKey key(Path file) throws GeneralSecurityException, IOException {
+            return toPrivateKey(file.toFile(), null);
+        }
+
+        @Override
+        public boolean isClient() {
+            return context.get().isClient();
+        }
+
+        @Override
+        public List<String> cipherSuites() {
+            return context.get().cipherSuites();
+        }
+
+        @Override
+        public ApplicationProtocolNegotiator applicationProtocolNegotiator() {
+            return context.get().applicationProtocolNegotiator();
+        }
+
+        @Override
+        public SSLEngine newEngine(ByteBufAllocator allocator) {
+            return context.get().newEngine(allocator);
+        }
+
+        @Override
+        public SSLEngine newEngine(ByteBufAllocator allocator, String host, int port) {
+            return context.get().newEngine(allocator, host, port);
+        }
+
+        @Override
+        public SSLSessionContext sessionContext() {
+            return context.get().sessionContext();
+        }
+    }
+}
