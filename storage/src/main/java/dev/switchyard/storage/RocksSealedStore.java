@@ -1,5 +1,6 @@
 package dev.switchyard.storage;
 
+import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.ledger.SealedStore;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Cache;
@@ -214,6 +216,39 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
         });
     }
 
+    @Override
+    public SortedStore adjustments() {
+        return new Adjustments();
+    }
+
+    private final class Adjustments implements SortedStore {
+        @Override
+        public void put(byte[] key, Bytes value) {
+            whileOpen(() -> {
+                db.put(unlogged, SealedKeys.adjustment(key), value.copy());
+                return key;
+            });
+        }
+
+        @Override
+        public Bytes get(byte[] key) {
+            return RocksSealedStore.this.get(SealedKeys.adjustment(key));
+        }
+
+        @Override
+        public void scan(byte[] from, byte[] until, Predicate<Bytes> visitor) {
+            visit(SealedKeys.adjustment(from), SealedKeys.adjustment(until), visitor);
+        }
+
+        @Override
+        public void delete(byte[] from, byte[] until) {
+            whileOpen(() -> {
+                db.deleteRange(unlogged, SealedKeys.adjustment(from), SealedKeys.adjustment(until));
+                return from;
+            });
+        }
+    }
+
     private int write(WriteBatch batch) throws RocksDBException {
         db.write(unlogged, batch);
         return batch.count();
@@ -227,18 +262,24 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     }
 
     private List<Bytes> scan(byte[] from, byte[] until, int limit) {
-        return whileOpen(() -> {
-            List<Bytes> values = new ArrayList<>();
+        List<Bytes> values = new ArrayList<>();
+        visit(from, until, value -> values.size() < limit && values.add(value) && values.size() < limit);
+        return values;
+    }
+
+    private void visit(byte[] from, byte[] until, Predicate<Bytes> visitor) {
+        whileOpen(() -> {
             try (Slice bound = new Slice(until);
                     ReadOptions read =
                             new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
                     RocksIterator rows = db.newIterator(read)) {
-                for (rows.seek(from); rows.isValid() && values.size() < limit; rows.next()) {
-                    values.add(Bytes.of(rows.value()));
+                rows.seek(from);
+                while (rows.isValid() && visitor.test(Bytes.of(rows.value()))) {
+                    rows.next();
                 }
                 rows.status(); // A damaged block ends the loop just as the last row does.
             }
-            return values;
+            return visitor;
         });
     }
 

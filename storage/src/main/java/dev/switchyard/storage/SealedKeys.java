@@ -26,6 +26,10 @@ final class SealedKeys {
                 .array();
     }
 
+    static byte[] adjustment(byte[] key) {
+        return ByteBuffer.allocate(1 + key.length).put((byte) 'A').put(key).array();
+    }
+
     private static ByteBuffer windowKey(char kind, Window window, int moreBytes) {
         return ByteBuffer.allocate(1 + 2 * Long.BYTES + moreBytes)
                 .put((byte) kind)

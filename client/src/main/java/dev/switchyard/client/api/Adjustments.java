@@ -1,5 +1,6 @@
 package dev.switchyard.client.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
@@ -21,8 +22,9 @@ public record Adjustments(List<Adjustment> adjustments, long next) {
      * @param version the job version that computed it
      * @param at the log time at which it was recorded
      * @param aggregate null for a sum
-     * @param value for other aggregates, the result of {@code state} alone
-     * @param state for other aggregates, in Base64: a backfill's is merged into the row's, and a restated one replaces it
+     * @param value for other aggregates, the result of the backfilled events alone, or of the whole restated row
+     * @param state what merging needs beside the value: the {@code time} of a latest amount, or a distinct meter's
+     *     {@code members}. A backfill's value and state are merged into the row's, and restated ones replace them.
      */
     public record Adjustment(
             long position,
@@ -39,5 +41,5 @@ public record Adjustments(List<Adjustment> adjustments, long next) {
             @Nullable Map<String, String> dimensions,
             @Nullable String aggregate,
             @Nullable BigDecimal value,
-            @Nullable String state) {}
+            @Nullable JsonNode state) {}
 }

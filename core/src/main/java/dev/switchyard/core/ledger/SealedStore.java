@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
@@ -53,4 +54,7 @@ public interface SealedStore {
 
     /** Deletes the windows of one size that start before this time. */
     void dropBefore(long sizeS, long startS);
+
+    /** Where adjustments are kept. A snapshot holds them with the windows. */
+    SortedStore adjustments();
 }

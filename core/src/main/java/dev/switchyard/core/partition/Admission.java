@@ -33,6 +33,7 @@ final class Admission {
     private final IdentityLookup identities;
     private final BlockWriter block;
     private final Map<Long, BlockWriter> parked = new TreeMap<>();
+    private final BackfillWriter backfill;
     private int parkedBytes;
     private long latestNanos;
 
@@ -54,6 +55,7 @@ final class Admission {
         this.identities = identities;
         partitioner = new Partitioner(settings.partitions(), settings.spread());
         block = new BlockWriter(key);
+        backfill = new BackfillWriter(key);
         identities.dropClaims(); // The barrier has voided every batch that an earlier leader left unapplied.
     }
 
@@ -62,8 +64,9 @@ final class Admission {
      *
      * @param realTimeMs a guess that only chooses between "too early" and "unknown"
      * @param canPark false if too many events are parked already
+     * @param ifLate the verdict of an event that is too late and has never counted; {@code ADJUSTED} backfills it
      */
-    Verdicts judge(Bytes run, long logTimeS, long realTimeMs, boolean canPark, Draft draft) {
+    Verdicts judge(Bytes run, long logTimeS, long realTimeMs, boolean canPark, Verdict ifLate, Draft draft) {
         block.near(logTimeS);
         int blockStart = block.events().size();
         int count;
@@ -76,6 +79,9 @@ final class Admission {
         number(run, count, blockStart);
         long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
         byte[] codes = judgeTimes(count, logTimeS, realTimeMs, canPark ? Long.MAX_VALUE : unopened);
+        if (ifLate != Verdict.TOO_LATE) {
+            rejudgeLate(codes, ifLate);
+        }
         identities.findOrClaim(fingerprints, inTime, remembered);
         acceptNew(codes, draft);
         keepAccepted(run, codes, blockStart, unopened);
@@ -161,6 +167,16 @@ final class Admission {
         return codes;
     }
 
+    /** One that may have counted has another code, and stays refused. */
+    private void rejudgeLate(byte[] codes, Verdict verdict) {
+        for (int i = 0; i < codes.length; i++) {
+            if (codes[i] == Verdict.TOO_LATE.code()) {
+                codes[i] = verdict.code();
+                inTime[i] = verdict == Verdict.ADJUSTED;
+            }
+        }
+    }
+
     private void acceptNew(byte[] codes, Draft draft) {
         for (int i = 0; i < codes.length; i++) {
             if (remembered[i] && valid[i]) {
@@ -186,6 +202,8 @@ final class Admission {
                 from = blockEnds[i];
                 if (accepted) {
                     park(reread(run, i));
+                } else if (codes[i] == Verdict.ADJUSTED.code()) {
+                    backfill.add(reread(run, i), fingerprints);
                 }
             }
         }
@@ -203,11 +221,11 @@ final class Admission {
 
     /** How large the next batch is so far. */
     int bytes() {
-        return block.bytes() + parkedBytes;
+        return block.bytes() + parkedBytes + backfill.weightBytes();
     }
 
     /** Ends the batch. */
-    Bytes takeBatch(long barrier, long number, long trimS, @Nullable Advance advance) {
+    Bytes takeBatch(long barrier, long number, long trimS, long recordedThrough, @Nullable Advance advance) {
         List<Parked> waiting = parked.entrySet().stream()
                 .map(run -> new Parked(run.getKey(), run.getValue().take(true)))
                 .toList();
@@ -217,7 +235,15 @@ final class Admission {
         parked.clear();
         parkedBytes = 0;
         latestNanos = 0;
-        return new PartitionEntry.Batch(barrier, number, latestS, trimS, advance, waiting, block.take(checkpoint))
+        return new PartitionEntry.Batch(
+                        barrier,
+                        number,
+                        latestS,
+                        trimS,
+                        advance,
+                        waiting,
+                        block.take(checkpoint),
+                        backfill.take(recordedThrough))
                 .encode();
     }
 }

@@ -3,23 +3,30 @@ package dev.switchyard.core.partition;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import java.util.List;
 
 /**
  * A checkpoint as one replica notes it for its own next start. It stands in for the log before it, provided that the
  * replica still has the identities of that log.
  *
  * @param lastEventsIndex no entry after this one, up to the checkpoint, has an event
+ * @param unrecorded as {@link PartitionState#unrecordedBackfills} was then
  */
-public record Bookmark(long lastEventsIndex, Checkpoint checkpoint) {
-    private static final int FORMAT = 1;
+public record Bookmark(long lastEventsIndex, List<Long> unrecorded, Checkpoint checkpoint) {
+    private static final int FORMAT = 2;
+    private static final int BEFORE_BACKFILL = 1;
 
     public Bytes encode() {
         Encoder out = new Encoder().putByte(FORMAT).putSigned(lastEventsIndex);
-        return out.putRaw(checkpoint.encode()).bytes();
+        return out.putList(unrecorded, out::putVarint)
+                .putRaw(checkpoint.encode())
+                .bytes();
     }
 
     public static Bookmark decode(Bytes bytes) {
-        Decoder in = new Decoder(bytes).expectFormat(FORMAT, "a partition bookmark");
-        return new Bookmark(in.getSigned(), Checkpoint.decode(in.getRest()));
+        boolean old = new Decoder(bytes).getByte() == BEFORE_BACKFILL;
+        Decoder in = new Decoder(bytes).expectFormat(old ? BEFORE_BACKFILL : FORMAT, "a partition bookmark");
+        return new Bookmark(
+                in.getSigned(), old ? List.of() : in.getList(Decoder::getVarint), Checkpoint.decode(in.getRest()));
     }
 }

@@ -18,6 +18,9 @@ public final class LogReader {
         /** Events whose smallest windows are open, so that {@link #routing()} has their owners. */
         default void events(BlockReader events, boolean wereParked) {}
 
+        /** Events of the entry at this index that came too late, and belong in no window's totals. */
+        default void backfilled(long index, BlockReader events) {}
+
         /** If {@code flush}, a checkpoint follows, so everything held must be committed now. */
         default void tick(long fromS, long toS, boolean flush) {}
     }
@@ -63,6 +66,9 @@ public final class LogReader {
         names = names.with(batch.events());
         listener.events(new BlockReader(batch.events(), names), false);
         batch.parked().forEach(this::park);
+        if (batch.backfill().hasEvents()) {
+            listener.backfilled(entryIndex, BlockReader.alone(batch.backfill().events()));
+        }
         if (batch.advance() != null) {
             advance(batch.advance(), listener);
         }

@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface PartitionEntry {
     int FORMAT = 1;
 
+    /** A batch that ends with a {@link Backfill}. */
+    int BACKFILL_FORMAT = 2;
+
     Bytes encode();
 
     static PartitionEntry decode(Bytes bytes) {
-        Decoder in = new Decoder(bytes).expectFormat(FORMAT, "a partition entry");
+        boolean backfills = new Decoder(bytes).getByte() == BACKFILL_FORMAT;
+        Decoder in = new Decoder(bytes).expectFormat(backfills ? BACKFILL_FORMAT : FORMAT, "a partition entry");
         if (in.getBoolean()) {
             return new Barrier(in.getFixed());
         }
@@ -26,7 +30,8 @@ public sealed interface PartitionEntry {
                 in.getVarint(),
                 in.getBoolean() ? Advance.read(in) : null,
                 in.getList(Parked::read),
-                EventBlock.read(in));
+                EventBlock.read(in),
+                backfills ? Backfill.read(in) : Backfill.NONE);
     }
 
     /** Voids every batch that was judged without knowing the log up to here. */
@@ -49,7 +54,7 @@ public sealed interface PartitionEntry {
      * @param latestS the latest time of any of its events, rounded up
      * @param trimS the log before this time is no longer needed; 0 if unknown
      * @param parked events whose smallest window has not opened
-     * @param events all the others
+     * @param events all the others that are in time
      */
     record Batch(
             long barrier,
@@ -58,11 +63,14 @@ public sealed interface PartitionEntry {
             long trimS,
             @Nullable Advance advance,
             List<Parked> parked,
-            EventBlock events)
+            EventBlock events,
+            Backfill backfill)
             implements PartitionEntry {
         @Override
         public Bytes encode() {
-            Encoder head = new Encoder().putByte(FORMAT).putBoolean(false);
+            Encoder head = new Encoder()
+                    .putByte(backfill.isEmpty() ? FORMAT : BACKFILL_FORMAT)
+                    .putBoolean(false);
             head.putVarint(barrier).putVarint(number).putVarint(latestS).putVarint(trimS);
             head.putBoolean(advance != null);
             if (advance != null) {
@@ -71,6 +79,9 @@ public sealed interface PartitionEntry {
             head.putList(parked, run -> run.write(head));
             Encoder out = new Encoder(head.size() + events.bytes() + 64).putRaw(head.bytes());
             events.write(out);
+            if (!backfill.isEmpty()) {
+                backfill.write(out);
+            }
             return out.bytes();
         }
     }

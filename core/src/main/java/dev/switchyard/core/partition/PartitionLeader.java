@@ -8,9 +8,11 @@ import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +27,14 @@ public final class PartitionLeader {
     private static final int MAX_UNAPPLIED_BATCHES = 64;
     private static final int SPARE_LISTS = 4;
     private static final int MAX_PARKED_BYTES = 16 * 1024 * 1024;
+    private static final int MAX_UNRECORDED_BACKFILLS = 1024;
     private static final long ANSWER_WITHIN_MS = 3_000;
     private static final long START_OVER_AFTER_MS = 30_000;
     private static final long BARRIER_RETRY_MS = 100;
 
     private final LogReader applied;
     private final Supplier<Admission> admissions;
+    private final Set<Long> unrecorded;
     private final Log log;
     private final ArrayDeque<Draft> inFlight = new ArrayDeque<>();
     private long nonce;
@@ -54,10 +58,12 @@ public final class PartitionLeader {
     private long timeS;
     private long epoch;
     private long trimS;
+    private long recordedThrough;
 
-    PartitionLeader(LogReader applied, Supplier<Admission> admissions, Log log, long nonce) {
+    PartitionLeader(LogReader applied, Supplier<Admission> admissions, Set<Long> unrecorded, Log log, long nonce) {
         this.applied = applied;
         this.admissions = admissions;
+        this.unrecorded = unrecorded;
         this.log = log;
         this.nonce = nonce;
     }
@@ -69,6 +75,16 @@ public final class PartitionLeader {
 
     /** Judges a run of events. Call {@link #poll} afterwards. The reply comes exactly once. */
     public void submit(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
+        judge(run, Verdict.TOO_LATE, realTimeMs, nowMs, reply);
+    }
+
+    /** As {@link #submit}, but it backfills what is too late. While adjustments lag far, only those events wait. */
+    public void backfill(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
+        Verdict ifLate = unrecorded.size() < MAX_UNRECORDED_BACKFILLS ? Verdict.ADJUSTED : Verdict.UNKNOWN;
+        judge(run, ifLate, realTimeMs, nowMs, reply);
+    }
+
+    private void judge(Bytes run, Verdict ifLate, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
         if (admission == null || timeS == 0) {
             reply.accept(Verdicts.of(Outcome.NOT_LEADER));
         } else if (run.length() > EventFormat.MAX_RUN_BYTES) {
@@ -78,7 +94,7 @@ public final class PartitionLeader {
         } else {
             try {
                 boolean canPark = applied.parkedBytes() < MAX_PARKED_BYTES;
-                draft.await(admission.judge(run, timeS, realTimeMs, canPark, draft), nowMs, reply);
+                draft.await(admission.judge(run, timeS, realTimeMs, canPark, ifLate, draft), nowMs, reply);
             } catch (MalformedException e) {
                 reply.accept(Verdicts.of(Outcome.MALFORMED));
             }
@@ -126,6 +142,11 @@ public final class PartitionLeader {
         trimS = Math.max(trimS, logTimeS);
     }
 
+    /** Tells every replica that the ledger has the backfills up to this index. The next batch carries it. */
+    public void recordedBackfills(long throughIndex) {
+        recordedThrough = Math.max(recordedThrough, throughIndex);
+    }
+
     private void append(Admission judged, @Nullable Advance advance, long nowMs) {
         Draft full = draft;
         draft = new Draft(full.number + 1, spareLists.isEmpty() ? new Fingerprints() : spareLists.pop());
@@ -140,7 +161,8 @@ public final class PartitionLeader {
             timeS = advance.lastS();
             epoch = advance.lastEpoch();
         }
-        log.append(judged.takeBatch(barrier, full.number, trimS, advance), doubtOf(nonce));
+        long news = unrecorded.isEmpty() ? 0 : recordedThrough;
+        log.append(judged.takeBatch(barrier, full.number, trimS, news, advance), doubtOf(nonce));
     }
 
     private void appendBarrier(long nowMs) {

@@ -8,9 +8,12 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,7 @@ public final class PartitionState {
     private final LogReader reader;
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private final Fingerprints scratch = new Fingerprints();
+    private final TreeSet<Long> unrecorded = new TreeSet<>();
     private @Nullable PartitionLeader leader;
     private long keepThrough;
     private long trimS;
@@ -55,6 +59,8 @@ public final class PartitionState {
             if (identities.covers(passed.lastEventsIndex())) {
                 checkpoints.add(passed.checkpoint());
                 lastEventsIndex = passed.lastEventsIndex();
+                unrecorded.clear();
+                unrecorded.addAll(passed.unrecorded());
             }
         }
         Checkpoint from = checkpoints.get(checkpoints.size() - 1);
@@ -72,7 +78,8 @@ public final class PartitionState {
         rehearsable = false;
         if (valid && entry instanceof Batch batch) {
             rehearsable = batch.events().events().length() >= LEAST_REHEARSED_BYTES;
-            remember(index, batch, beforeS - settings.latenessS());
+            remember(index, batch, Math.min(batch.backfill().earliestS(), beforeS - settings.latenessS()));
+            note(index, batch.backfill());
             // Served seconds never outrun log time, so this is also strictly past both horizons in log time.
             long aheadS = Math.max(0, batch.latestS() - beforeS);
             keepThrough = Math.max(keepThrough, served + aheadS + settings.latenessS() + 1);
@@ -86,8 +93,19 @@ public final class PartitionState {
         }
     }
 
+    private void note(long index, Backfill backfill) {
+        if (!backfill.isEmpty()) {
+            unrecorded.headSet(backfill.recordedThrough(), true).clear();
+        }
+        if (backfill.hasEvents()) {
+            unrecorded.add(index);
+        }
+    }
+
     private void remember(long index, Batch batch, long earliestS) {
-        if (!batch.events().events().isEmpty() || !batch.parked().isEmpty()) {
+        if (!batch.events().events().isEmpty()
+                || !batch.parked().isEmpty()
+                || batch.backfill().hasEvents()) {
             lastEventsIndex = index;
         }
         if (identities.covers(index)) {
@@ -98,6 +116,9 @@ public final class PartitionState {
             scratch.clear();
             new BlockReader(batch.events(), reader.names()).fingerprintAll(key, scratch);
             batch.parked().forEach(run -> BlockReader.alone(run.events()).fingerprintAll(key, scratch));
+            if (batch.backfill().hasEvents()) {
+                BlockReader.alone(batch.backfill().events()).fingerprintAll(key, scratch);
+            }
         }
         identities.add(known == null ? scratch : known, earliestS, batch.latestS());
     }
@@ -106,7 +127,7 @@ public final class PartitionState {
         identities.closeGeneration(index, keepThrough);
         identities.forget(reader.served());
         keepThrough = 0;
-        bookmark = new Bookmark(lastEventsIndex, reader.checkpoint());
+        bookmark = new Bookmark(lastEventsIndex, List.copyOf(unrecorded), reader.checkpoint());
         checkpoints.add(bookmark.checkpoint());
         while (checkpoints.size() > MAX_CHECKPOINTS) {
             // Each holds on to its parked events. Starting from an older one only costs replay.
@@ -124,6 +145,11 @@ public final class PartitionState {
         Bookmark taken = bookmark;
         bookmark = null;
         return taken;
+    }
+
+    /** The indexes of the entries with backfilled events that the ledger may not have yet. The log keeps them. */
+    public NavigableSet<Long> unrecordedBackfills() {
+        return Collections.unmodifiableNavigableSet(unrecorded);
     }
 
     public Set<Long> checkpointIndexes() {
@@ -144,7 +170,7 @@ public final class PartitionState {
     /** The checkpoint that should now become the snapshot, if trimming to it frees at least this much log time. */
     public @Nullable Checkpoint takeTrimPoint(long leastS) {
         Checkpoint point = checkpointFor(trimS);
-        if (point == null || point.timeS() - oldestS() < leastS) {
+        if (point == null || point.timeS() - oldestS() < leastS || unrecorded.floor(point.index()) != null) {
             return null;
         }
         checkpoints.removeIf(checkpoint -> checkpoint.index() < point.index());
@@ -183,7 +209,8 @@ public final class PartitionState {
     /** Starts to lead. The nonce must differ from every other leader's, past and future. */
     public PartitionLeader lead(int partition, Log log, long nonce) {
         follow();
-        leader = new PartitionLeader(reader, () -> new Admission(settings, partition, key, identities), log, nonce);
+        leader = new PartitionLeader(
+                reader, () -> new Admission(settings, partition, key, identities), unrecordedBackfills(), log, nonce);
         return leader;
     }
 

@@ -6,6 +6,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Verdict;
 
 /**
  * Judges a sample of a follower's log again and again, and keeps nothing. A JVM that has never judged does it ten times
@@ -75,9 +76,10 @@ public final class Rehearsal {
     public byte[] judge() {
         boolean resend = ++runs % RUNS_PER_RESEND == 0;
         Admission judging = resend ? admissionUnder(key) : admission;
-        byte[] codes = judging.judge(sample.bytes(), timeS, timeS * 1000, true, new Draft(0, new Fingerprints()))
+        byte[] codes = judging.judge(
+                        sample.bytes(), timeS, timeS * 1000, true, Verdict.TOO_LATE, new Draft(0, new Fingerprints()))
                 .codes();
-        judging.takeBatch(0, 0, 0, null);
+        judging.takeBatch(0, 0, 0, 0, null);
 
         admission = resend ? admissionUnder(OTHER_KEY) : admission;
         return codes;

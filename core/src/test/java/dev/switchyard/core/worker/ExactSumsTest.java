@@ -7,6 +7,7 @@ import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.PartitionEntry;
@@ -70,7 +71,9 @@ class ExactSumsTest {
             Advance tick = second == 0
                     ? new Advance(0, 0, List.of(Epoch.first("v1")), new long[] {NOW_S})
                     : new Advance(NOW_S + second - 1, 1, List.of(), new long[] {NOW_S + second});
-            computation.apply(1 + second, new PartitionEntry.Batch(0, second, 0, 0, tick, List.of(), block).encode());
+            computation.apply(
+                    1 + second,
+                    new PartitionEntry.Batch(0, second, 0, 0, tick, List.of(), block, Backfill.NONE).encode());
         }
         assertThat(rowsOf(table)).isEqualTo(right);
     }

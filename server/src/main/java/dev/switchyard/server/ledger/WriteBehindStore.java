@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.ledger.SealedStore;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.protocol.Bytes;
@@ -83,6 +84,11 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
             drain();
         }
         store.dropBefore(sizeS, startS);
+    }
+
+    @Override
+    public SortedStore adjustments() {
+        return store.adjustments();
     }
 
     void snapshotTo(Path folder) {

@@ -1,5 +1,6 @@
 package dev.switchyard.simulator.node;
 
+import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.ledger.SealedStore;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
@@ -15,11 +16,18 @@ public final class MemorySealedStore implements SealedStore {
     private record Stored(long position, Bytes header, SortedMap<Integer, Bytes> blocks) {}
 
     private final Map<Window, Stored> windows = new TreeMap<>();
+    private final MemorySortedStore adjustments = new MemorySortedStore();
 
     public MemorySealedStore copy() {
         MemorySealedStore copy = new MemorySealedStore();
         copy.windows.putAll(windows);
+        copy.adjustments.putAll(adjustments);
         return copy;
+    }
+
+    @Override
+    public SortedStore adjustments() {
+        return adjustments;
     }
 
     @Override
