@@ -60,6 +60,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- One class at a time for each 8 cores. -->
+          <forkCount>0.125C</forkCount>
           <groups>${tested.tags}</groups>
         </configuration>
       </plugin>
