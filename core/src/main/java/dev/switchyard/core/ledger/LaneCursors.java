@@ -18,6 +18,8 @@ final class LaneCursors {
     private final Map<Integer, List<Commit>> staged = new TreeMap<>();
     private long busyUntilS;
     private long lowestS = -1;
+    /** Windows, and the root, see no cursor past this tick. */
+    private long capS = Long.MAX_VALUE;
 
     LaneCursors(Settings settings, long timeS) {
         shards = settings.ledgerShards();
@@ -77,13 +79,19 @@ final class LaneCursors {
     /** The cursors of a shard's partitions, in order. */
     long[] ofShard(int shard) {
         long[] ownS = new long[cursorsS.length / shards];
-        Arrays.setAll(ownS, i -> cursorsS[shard + i * shards]);
+        Arrays.setAll(ownS, i -> Math.min(capS, cursorsS[shard + i * shards]));
         return ownS;
     }
 
     void moveShard(int shard, long[] toS) {
         for (int i = 0; i < toS.length; i++) {
             move(shard + i * shards, toS[i]);
+        }
+    }
+
+    void moveShard(int shard, long toS) {
+        for (int partition = shard; partition < cursorsS.length; partition += shards) {
+            move(partition, toS);
         }
     }
 
@@ -107,7 +115,17 @@ final class LaneCursors {
         if (lowestS < 0) {
             lowestS = Arrays.stream(cursorsS).min().orElseThrow();
         }
-        return lowestS;
+        return Math.min(capS, lowestS);
+    }
+
+    /** It is not stored: whoever sets it does so again after a restart. */
+    void capAt(long tickS) {
+        capS = tickS;
+    }
+
+    /** Its workers must commit through this tick, whatever windows it has. */
+    void keepBusyUntil(long tickS) {
+        busyUntilS = Math.max(busyUntilS, tickS);
     }
 
     long busyUntilS() {

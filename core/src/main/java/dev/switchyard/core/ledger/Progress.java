@@ -11,6 +11,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -19,7 +20,10 @@ import java.util.function.ToLongFunction;
 final class Progress {
     private final Settings settings;
     private final GroupId group;
-    private final Map<Lane, LaneCursors> lanes = new TreeMap<>();
+    private final NavigableMap<Lane, LaneCursors> lanes = new TreeMap<>();
+    /** For each version whose windows are being recomputed, {@link #sealedS()} as it was when that began. */
+    private final Map<String, Map<String, Long>> holds = new TreeMap<>();
+
     private long timeS;
     private long firstTickS;
     private Routing routing = Routing.EMPTY;
@@ -47,18 +51,24 @@ final class Progress {
 
     /** A lane's cursors start with its first epoch, which precedes every tick at which it can have a row. */
     void addEpochs(List<Epoch> epochs) {
-        routing = routing.with(epochs);
-        recent = recent.with(epochs);
-        for (Epoch epoch : epochs) {
-            epoch.lanes().forEach(lane -> lanes.computeIfAbsent(lane, added -> new LaneCursors(settings, timeS)));
-        }
+        epochs.stream().filter(epoch -> epoch.number() > routing.newestNumber()).forEach(this::addEpoch);
+    }
+
+    void addEpoch(Epoch epoch) {
+        routing = routing.with(List.of(epoch));
+        recent = recent.with(List.of(epoch));
+        epoch.lanes().forEach(lane -> addLane(lane, timeS));
+    }
+
+    LaneCursors addLane(Lane lane, long afterS) {
+        return lanes.computeIfAbsent(lane, added -> new LaneCursors(settings, afterS));
     }
 
     void tick(long tickS, Shadows shadows) {
         shadows.tick(timeS, tickS, routing);
         lanes.forEach((lane, cursors) -> {
             cursors.tick(tickS, recent.busyUntilS(lane, tickS, settings));
-            if (lane.shadow()) {
+            if (lane.role() == Lane.Role.SHADOW) {
                 cursors.skipTo(shadows.neededAfterS(lane, tickS));
             }
         });
@@ -95,6 +105,16 @@ final class Progress {
         return cursors(lane).lowestS();
     }
 
+    /** The same over the partitions whose rows this group holds. */
+    long lowestHereS(Lane lane) {
+        return cursors(lane).lowestS(shard());
+    }
+
+    /** A ledger of one group is its own only shard. */
+    int shard() {
+        return group.isLedgerShard() ? group.shard() : 0;
+    }
+
     /** The tick through which all of this window's owners have committed in every partition. */
     long committedS(Window window) {
         return committedS(window, LaneCursors::lowestS);
@@ -120,7 +140,57 @@ final class Progress {
         return committedS(window) >= settings.closesAtS(window);
     }
 
-    /** The tick through which every owner has committed: no window that seals by then can change. */
+    /** Once true it stays so. */
+    boolean isSealed(Window window) {
+        long sealsAtS = settings.sealsAtS(window);
+        return committedS(window) >= sealsAtS
+                && routing.at(window.startS()).owners().keySet().stream().allMatch(owner -> {
+                    Map<String, Long> held = holds.get(owner);
+                    return held == null ? sealedS(owner) >= sealsAtS : Sealing.covers(held, window, routing, settings);
+                });
+    }
+
+    /** By version, the tick through which it lets its windows seal. */
+    Map<String, Long> sealedS() {
+        Map<String, Long> sealedS = new TreeMap<>();
+        lanes.keySet().stream()
+                .filter(lane -> !lane.shadow())
+                .forEach(lane -> sealedS.put(lane.version(), sealedS(lane.version())));
+        return sealedS;
+    }
+
+    long sealedS(String version) {
+        Map<String, Long> held = holds.get(version);
+        if (held != null) {
+            return held.getOrDefault(version, 0L);
+        }
+        Lane owner = Lane.owner(version);
+        return lanes.subMap(owner, new Lane(version, Lane.Role.REPLAY, 0)).entrySet().stream()
+                .filter(lane -> lane.getKey().equals(owner) || lane.getKey().role() == Lane.Role.CLEARANCE)
+                .mapToLong(lane -> lane.getValue().lowestS())
+                .min()
+                .orElse(0);
+    }
+
+    /** Every window that seals by this tick has done so. */
+    long allSealedS() {
+        return sealedS().values().stream().mapToLong(Long::longValue).min().orElse(0);
+    }
+
+    /** None of the version's windows seals from now on. */
+    void hold(String version) {
+        holds.putIfAbsent(version, sealedS());
+    }
+
+    void release(String version) {
+        holds.remove(version);
+    }
+
+    Map<String, Map<String, Long>> holds() {
+        return holds;
+    }
+
+    /** The tick through which every owner has committed. */
     long settledS() {
         return lanes.keySet().stream()
                 .filter(lane -> !lane.shadow())
@@ -130,11 +200,7 @@ final class Progress {
     }
 
     Era era(long completeFromS) {
-        Map<String, Long> committedS = new TreeMap<>();
-        lanes.keySet().stream()
-                .filter(lane -> !lane.shadow())
-                .forEach(lane -> committedS.put(lane.version(), lowestS(lane)));
-        return new Era(timeS, routing, committedS, completeFromS);
+        return new Era(timeS, routing, sealedS(), completeFromS);
     }
 
     void write(Encoder out) {

@@ -1,11 +1,12 @@
 package dev.switchyard.core.timeline;
 
 import dev.switchyard.protocol.Partitioner;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who computes which buckets, for the windows that start at or after a boundary.
@@ -13,8 +14,16 @@ import java.util.stream.Stream;
  * @param number counts from 1 without gaps; epoch 1 is effective from 0
  * @param owners every bucket exactly once, by version; no set is empty
  * @param shadows buckets that a version also computes for comparison, in the smallest windows only
+ * @param guard what must hold before its windows seal
+ * @param order takes effect at once, not at the boundary, and is not repeated by later epochs
  */
-public record Epoch(long number, long effectiveFromS, Map<String, BucketSet> owners, Map<String, BucketSet> shadows) {
+public record Epoch(
+        long number,
+        long effectiveFromS,
+        Map<String, BucketSet> owners,
+        Map<String, BucketSet> shadows,
+        @Nullable GuardTerms guard,
+        @Nullable LedgerOrder order) {
     public Epoch {
         owners = Collections.unmodifiableMap(new TreeMap<>(owners));
         shadows = Collections.unmodifiableMap(new TreeMap<>(shadows));
@@ -27,11 +36,20 @@ public record Epoch(long number, long effectiveFromS, Map<String, BucketSet> own
     }
 
     public static Epoch first(String version) {
-        return new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of());
+        return new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null);
     }
 
     public BucketSet buckets(Lane lane) {
-        return (lane.shadow() ? shadows : owners).getOrDefault(lane.version(), BucketSet.NONE);
+        return switch (lane.role()) {
+            case OWNER, REPLAY -> owners.getOrDefault(lane.version(), BucketSet.NONE);
+            case SHADOW -> shadows.getOrDefault(lane.version(), BucketSet.NONE);
+            case GUARD, CLEARANCE ->
+                guard != null && guard.number() == lane.number() ? guardedBuckets() : BucketSet.NONE;
+        };
+    }
+
+    public BucketSet guardedBuckets() {
+        return guard == null ? BucketSet.NONE : buckets(Lane.owner(guard.candidate()));
     }
 
     public String owner(int bucket) {
@@ -44,9 +62,12 @@ public record Epoch(long number, long effectiveFromS, Map<String, BucketSet> own
     }
 
     public List<Lane> lanes() {
-        return Stream.concat(
-                        owners.keySet().stream().map(Lane::owner),
-                        shadows.keySet().stream().map(Lane::shadowOf))
-                .toList();
+        List<Lane> lanes = new ArrayList<>();
+        owners.keySet().forEach(version -> lanes.add(Lane.owner(version)));
+        shadows.keySet().forEach(version -> lanes.add(Lane.shadowOf(version)));
+        if (guard != null && !guardedBuckets().isEmpty()) {
+            lanes.addAll(List.of(guard.baseLane(), guard.clearance()));
+        }
+        return lanes;
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -45,6 +46,8 @@ public final class EpochJson {
         long effectiveFromS = 0;
         Map<String, BucketSet> owners = Map.of();
         Map<String, BucketSet> shadows = Map.of();
+        GuardTerms guard = null;
+        LedgerOrder order = null;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
             switch (in.currentName()) {
@@ -52,10 +55,36 @@ public final class EpochJson {
                 case "effective_from_s" -> effectiveFromS = in.getLongValue();
                 case "owners" -> owners = readBuckets(in);
                 case "shadows" -> shadows = readBuckets(in);
+                case "guard" -> guard = readGuard(in);
+                case "order" -> order = Json.MAPPER.readValue(in, LedgerOrder.class); // Only after a repair.
                 default -> in.skipChildren();
             }
         }
-        return new Epoch(number, effectiveFromS, owners, shadows);
+        return new Epoch(number, effectiveFromS, owners, shadows, guard, order);
+    }
+
+    private static GuardTerms readGuard(JsonParser in) throws IOException {
+        long number = 0;
+        String candidate = "";
+        String base = "";
+        double tolerancePercent = 0;
+        List<String> expectDiff = new ArrayList<>();
+        while (in.nextToken() == JsonToken.FIELD_NAME) {
+            in.nextToken();
+            switch (in.currentName()) {
+                case "number" -> number = in.getLongValue();
+                case "candidate" -> candidate = in.getText();
+                case "base" -> base = in.getText();
+                case "tolerance_percent" -> tolerancePercent = in.getDoubleValue();
+                case "expect_diff" -> {
+                    while (in.nextToken() == JsonToken.VALUE_STRING) {
+                        expectDiff.add(in.getText());
+                    }
+                }
+                default -> in.skipChildren();
+            }
+        }
+        return new GuardTerms(number, candidate, base, tolerancePercent, List.copyOf(expectDiff));
     }
 
     private static Map<String, BucketSet> readBuckets(JsonParser in) throws IOException {

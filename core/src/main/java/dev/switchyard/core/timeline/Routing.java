@@ -4,6 +4,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An unbroken run of epochs, oldest first, and the one rule of ownership. Immutable. */
 public record Routing(List<Epoch> epochs) {
@@ -37,6 +38,21 @@ public record Routing(List<Epoch> epochs) {
         return epochs.get(indexAt(windowStartS));
     }
 
+    /** What guards the candidate's rows in the windows that start then, also once they are sealed. Null if nothing does. */
+    public @Nullable GuardTerms guardOf(long windowStartS) {
+        int index = indexAt(windowStartS);
+        GuardTerms guard = epochs.get(index).guard();
+        if (guard == null || epochs.get(index).guardedBuckets().isEmpty()) {
+            return null;
+        }
+        boolean waived = epochs.subList(index, epochs.size()).stream()
+                .map(Epoch::order)
+                .anyMatch(order -> order != null
+                        && order.kind() == LedgerOrder.Kind.WAIVE
+                        && order.version().equals(guard.candidate()));
+        return waived ? null : guard;
+    }
+
     /** The buckets whose events a lane computes in one smallest window: for it, or for a larger window around it. */
     public BucketSet share(Lane lane, long smallestStartS, Settings settings) {
         BucketSet share = BucketSet.NONE;
@@ -57,7 +73,9 @@ public record Routing(List<Epoch> epochs) {
                 for (long sizeS : sizesOf(lane, settings)) {
                     Window last = Window.containing(sizeS, latestS);
                     if (last.startS() >= epoch.effectiveFromS()) {
-                        untilS = Math.max(untilS, lane.shadow() ? settings.closesAtS(last) : settings.sealsAtS(last));
+                        untilS = Math.max(
+                                untilS,
+                                lane.role() == Lane.Role.SHADOW ? settings.closesAtS(last) : settings.sealsAtS(last));
                     }
                 }
             }
@@ -81,7 +99,8 @@ public record Routing(List<Epoch> epochs) {
         return index;
     }
 
-    private static List<Long> sizesOf(Lane lane, Settings settings) {
-        return lane.shadow() ? settings.windowsS().subList(0, 1) : settings.windowsS();
+    /** The sizes of the windows that a lane computes. */
+    public static List<Long> sizesOf(Lane lane, Settings settings) {
+        return lane.role() == Lane.Role.SHADOW ? settings.windowsS().subList(0, 1) : settings.windowsS();
     }
 }

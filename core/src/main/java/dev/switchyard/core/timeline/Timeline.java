@@ -23,6 +23,15 @@ public record Timeline(List<Run> runs, Routing routing) {
         return runs.isEmpty() ? 0 : runs.get(runs.size() - 1).lastS();
     }
 
+    /** The last tick before that time; 0 if there is none. */
+    public long tickBeforeS(long timeS) {
+        return runs.stream()
+                .filter(run -> run.firstS() < timeS)
+                .mapToLong(run -> Math.min(run.lastS(), timeS - 1))
+                .max()
+                .orElse(0);
+    }
+
     /** A tick that does not advance log time is void. */
     public Timeline withTick(long tickS) {
         if (tickS <= timeS()) {
@@ -36,8 +45,17 @@ public record Timeline(List<Run> runs, Routing routing) {
 
     /** Adds an epoch from the first boundary after every tick so far. It replaces any that is not yet in effect. */
     public Timeline withEpoch(Map<String, BucketSet> owners, Map<String, BucketSet> shadows, Settings settings) {
+        return withEpoch(owners, shadows, null, null, settings);
+    }
+
+    public Timeline withEpoch(
+            Map<String, BucketSet> owners,
+            Map<String, BucketSet> shadows,
+            @Nullable GuardTerms guard,
+            @Nullable LedgerOrder order,
+            Settings settings) {
         long effectiveFromS = routing.epochs().isEmpty() ? 0 : settings.nextBoundaryS(timeS());
-        Epoch epoch = new Epoch(routing.newestNumber() + 1, effectiveFromS, owners, shadows);
+        Epoch epoch = new Epoch(routing.newestNumber() + 1, effectiveFromS, owners, shadows, guard, order);
         return new Timeline(runs, routing.with(List.of(epoch)));
     }
 

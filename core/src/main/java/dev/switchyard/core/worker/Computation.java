@@ -6,6 +6,7 @@ import dev.switchyard.core.partition.LogReader;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
@@ -178,7 +179,7 @@ public final class Computation implements LogReader.Listener {
                     Window.containing(audit.window().sizeS(), window.startS()).equals(audit.window());
             return inside ? audit.buckets() : BucketSet.NONE;
         }
-        if (task.lane().shadow() && reader.timeS() >= settings.closesAtS(window)) {
+        if (task.lane().role() == Lane.Role.SHADOW && reader.timeS() >= settings.closesAtS(window)) {
             return BucketSet.NONE; // Shadows are compared as of the close.
         }
         return reader.routing().share(task.lane(), window.startS(), settings);

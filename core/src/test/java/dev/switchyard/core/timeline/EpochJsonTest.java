@@ -25,7 +25,12 @@ class EpochJsonTest {
             // A version may be named like a field.
             Map<String, BucketSet> owners = Map.of("owners", some, "v" + number, some.complement());
             Map<String, BucketSet> shadows = random.nextBoolean() ? Map.of() : Map.of("number", some);
-            epochs.add(new Epoch(number, 4_000_000_000L + number, owners, shadows));
+            GuardTerms guard =
+                    random.nextBoolean() ? null : new GuardTerms(number, "owners", "v1", 0.25, List.of("base", "a\"b"));
+            LedgerOrder order = random.nextBoolean()
+                    ? null
+                    : new LedgerOrder(LedgerOrder.Kind.REPLACE, "v1", 9, "v1-b3", "v2", 4L, Map.of("number", 7L));
+            epochs.add(new Epoch(number, 4_000_000_000L + number, owners, shadows, guard, order));
         }
         assertThat(epochs).allMatch(epoch -> EpochJson.epoch(Json.encode(epoch)).equals(epoch));
         assertThat(List.of(Routing.EMPTY, new Routing(epochs)))

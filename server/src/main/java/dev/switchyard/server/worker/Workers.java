@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A node's worker processes: one for each version, and one for each shadow while a partition here wants it. */
+/** A node's worker processes: one for each version, and one for each other lane while a partition here wants it. */
 public final class Workers implements AutoCloseable {
     static final int LOOKS_PER_SECOND = 10;
     private static final long IDLE_SHADOW_MS = 30_000;
@@ -75,9 +75,9 @@ public final class Workers implements AutoCloseable {
         Map<Lane, Build> wanted = new HashMap<>();
         link.builds().forEach((version, build) -> {
             wanted.put(Lane.owner(version), build);
-            if (shadowsWantedAtMs.containsKey(Lane.shadowOf(version))) {
-                wanted.put(Lane.shadowOf(version), build);
-            }
+            shadowsWantedAtMs.keySet().stream()
+                    .filter(lane -> lane.version().equals(version))
+                    .forEach(lane -> wanted.put(lane, build));
         });
         lanes.forEach((lane, supervised) -> {
             Build build = wanted.get(lane);

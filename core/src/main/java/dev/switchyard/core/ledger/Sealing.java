@@ -1,0 +1,27 @@
+package dev.switchyard.core.ledger;
+
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What keeps complete windows from sealing.
+ *
+ * @param sealedS by version, the tick through which it lets its windows seal
+ * @param holds for each version whose windows are being recomputed, {@code sealedS} as it was when that began
+ * @param comparisons the newest ones of guarded windows, oldest first
+ */
+public record Sealing(
+        Map<String, Long> sealedS,
+        Map<String, Map<String, Long>> holds,
+        List<Breach> breaches,
+        List<Comparison> comparisons) {
+
+    /** Whether all of the window's owners let it seal. */
+    public static boolean covers(Map<String, Long> sealedS, Window window, Routing routing, Settings settings) {
+        return routing.at(window.startS()).owners().keySet().stream()
+                .allMatch(owner -> sealedS.getOrDefault(owner, 0L) >= settings.sealsAtS(window));
+    }
+}
