@@ -1,12 +1,18 @@
 package dev.switchyard.protocol;
 
+import java.util.Map;
+
 /**
  * A partition's answer to one run of events.
  *
  * @param loggedAtS the log time at which they were judged
  * @param codes one {@link Verdict#code()} an event, in order; empty unless the outcome is {@code JUDGED}
+ * @param details by index, why some of the events are invalid or unknown
  */
-public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes) {
+public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Integer, String> details) {
+    /** Why an event is invalid, if no detail says. */
+    public static final String BAD_FORMAT = "the node found that it breaks the format or a limit";
+
     public enum Outcome {
         JUDGED,
         /** Not looked at: this replica does not lead, or is not ready yet. Safe to send elsewhere. */
@@ -17,6 +23,10 @@ public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes) {
         IN_DOUBT,
         /** Not looked at: the bytes are not a run of events, or there are too many. */
         MALFORMED
+    }
+
+    public Verdicts(Outcome outcome, long loggedAtS, byte[] codes) {
+        this(outcome, loggedAtS, codes, Map.of());
     }
 
     public static Verdicts of(Outcome outcome) {

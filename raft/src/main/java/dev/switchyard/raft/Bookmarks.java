@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Bookmarks {
     private static final int FORMAT = 1;
+    /** All are in memory at once, and earlier releases wrote some of 16 MiB. */
+    private static final long MAX_LOADED_BYTES = 4L << 20;
 
     /** @param configuration the log entry of the group's configuration as of {@code last} */
     record Bookmark(Position last, LogEntryProto configuration, Bytes state) {}
@@ -32,14 +35,17 @@ final class Bookmarks {
         this.folder = folder;
     }
 
-    /** Those after the snapshot that pass their checksums, oldest first. It deletes all else. */
+    /** The newest of those after the snapshot that pass their checksums, oldest first. It deletes all else. */
     List<Bookmark> load(long snapshotIndex) throws IOException {
         Disk.createFolder(folder);
         List<Bookmark> found = new ArrayList<>();
-        for (Path file : Disk.list(folder)) {
-            Bookmark mark = decode(Files.readAllBytes(file));
+        long bytes = 0;
+        for (Path file :
+                Disk.list(folder).stream().sorted(Comparator.reverseOrder()).toList()) {
+            bytes += Files.size(file);
+            Bookmark mark = bytes > MAX_LOADED_BYTES ? null : decode(Files.readAllBytes(file));
             if (mark != null && mark.last.index() > snapshotIndex && file.equals(pathOf(mark.last.index()))) {
-                found.add(mark);
+                found.add(0, mark);
                 stored.add(mark.last.index());
             } else {
                 Files.delete(file);

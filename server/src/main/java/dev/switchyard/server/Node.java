@@ -16,7 +16,7 @@ import dev.switchyard.server.http.HttpApi;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ingest.Ingest;
 import dev.switchyard.server.ingest.LeaderCaller;
-import dev.switchyard.server.ingest.late.LateRoute;
+import dev.switchyard.server.ingest.refused.RefusalRoutes;
 import dev.switchyard.server.ledger.BackupRoutes;
 import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.ledger.LedgerService;
@@ -156,8 +156,10 @@ public final class Node implements AutoCloseable {
         workers.start(control, () -> !Heartbeat.onlyCatchesUp(config.self().name(), statuses.get()), sender::refresh);
         keep(new FinalityProbe(ledger, settings, metrics, wall));
         clientPort.listen(config.bindHost(), port + 1);
-        HttpApi.Services services = new HttpApi.Services(settings, control, ledger, ingest.gateway(), control, metrics);
-        List<Route> routes = new ArrayList<>(List.of(audits.route(), LateRoute.of(ingest.lateEvents())));
+        HttpApi.Services services = new HttpApi.Services(
+                settings, control, ledger, ingest.gateway(), ingest.refusals()::keepInvalid, control, metrics, budget);
+        List<Route> routes = new ArrayList<>(List.of(audits.route()));
+        routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes());
         keep(new HttpApi(clientNetwork.loops(), tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port);

@@ -8,7 +8,9 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -35,6 +37,9 @@ public record Answers(List<Optional<Verdicts>> verdicts, long ticket) {
             Verdicts run = answer.get();
             out.putByte(OUTCOMES.indexOf(run.outcome())).putSigned(run.loggedAtS());
             out.putBytes(Bytes.of(run.codes()));
+            out.putList(
+                    run.details().entrySet(),
+                    detail -> out.putVarint(detail.getKey()).putString(detail.getValue()));
         }
         return out.bytes();
     }
@@ -61,6 +66,10 @@ public record Answers(List<Optional<Verdicts>> verdicts, long ticket) {
                 throw new MalformedException("no verdict has code " + code);
             }
         }
-        return new Verdicts(OUTCOMES.get(outcome), loggedAtS, codes);
+        Map<Integer, String> details = new HashMap<>();
+        for (int left = in.getInt(); left > 0; left--) {
+            details.put(in.getInt(), in.getString());
+        }
+        return new Verdicts(OUTCOMES.get(outcome), loggedAtS, codes, details);
     }
 }

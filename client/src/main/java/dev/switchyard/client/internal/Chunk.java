@@ -6,6 +6,7 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Events of one partition, gathered from any number of deliveries, that are sent and answered together. */
 final class Chunk {
@@ -45,6 +46,19 @@ final class Chunk {
 
     Bytes bytes() {
         return events.bytes();
+    }
+
+    /** Passes on what the node said of single events, by their place here. Call it before they are settled. */
+    void explain(Map<Integer, String> details) {
+        int position = 0;
+        for (Piece piece : pieces) {
+            for (int slot = piece.slot; slot < piece.slot + piece.count; slot++, position++) {
+                String detail = details.get(position);
+                if (detail != null) {
+                    piece.delivery.explain(slot, detail);
+                }
+            }
+        }
     }
 
     /** Gives every event its verdict, an unknown one included. */

@@ -2,7 +2,9 @@ package dev.switchyard.client.internal;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ final class Delivery implements BatchResult {
 
     private int unsettled;
     private @Nullable BitSet inDoubt;
+    private @Nullable Map<Integer, String> detailsBySlot;
     private String unknownBecause = "the leader could not judge it yet";
     private boolean overloaded;
 
@@ -80,6 +83,13 @@ final class Delivery implements BatchResult {
         }
     }
 
+    void explain(int slot, String detail) {
+        if (detailsBySlot == null) {
+            detailsBySlot = new HashMap<>();
+        }
+        detailsBySlot.put(slot, detail);
+    }
+
     void settle(int events) {
         unsettled -= events;
         if (unsettled == 0) {
@@ -114,9 +124,10 @@ final class Delivery implements BatchResult {
 
     @Override
     public @Nullable String problem(int event) {
+        Map<Integer, String> details = detailsBySlot == null ? Map.of() : detailsBySlot;
         return switch (verdict(event)) {
-            case INVALID -> refusedLocally.getOrDefault(event, "the node found that it breaks the format or a limit");
-            case UNKNOWN -> unknownBecause;
+            case INVALID -> refusedLocally.getOrDefault(event, details.getOrDefault(slots[event], Verdicts.BAD_FORMAT));
+            case UNKNOWN -> details.getOrDefault(slots[event], unknownBecause);
             default -> null;
         };
     }

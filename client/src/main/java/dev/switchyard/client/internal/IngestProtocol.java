@@ -15,10 +15,13 @@ public final class IngestProtocol {
     public static final int SUBMIT = 62;
     /** Takes the ticket of some {@link Answers}, and replies with the answers that were missing. */
     public static final int COLLECT = 63;
-    /** On the peer port only: replies with some of the events that the node refused as too late. */
-    public static final int LIST_LATE = 64;
+    /** On the peer port only: replies with some of the events that the node keeps as refused. */
+    public static final int LIST_REFUSALS = 64;
     /** On the peer port only: as {@link #SUBMIT}, but the node passes each run on to its leader. */
     public static final int RELAY = 65;
+
+    /** On the peer port only: takes another node's refusals, to keep a copy. */
+    public static final int COPY_REFUSALS = 66;
 
     /** As {@link #SUBMIT}, but an event that is too late and has never counted becomes an adjustment. */
     public static final int BACKFILL = 67;

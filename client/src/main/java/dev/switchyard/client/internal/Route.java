@@ -100,6 +100,9 @@ final class Route {
             Arrays.fill(codes, Verdict.INVALID.code());
             judged(flight, codes, 0, nowMs);
         } else if (verdicts.outcome() == Verdicts.Outcome.JUDGED && verdicts.codes().length == chunk.count()) {
+            if (!verdicts.details().isEmpty() && flights.contains(flight)) {
+                chunk.explain(verdicts.details());
+            }
             judged(flight, verdicts.codes(), verdicts.loggedAtS(), nowMs);
         } else {
             failed(flight, Setback.of(verdicts.outcome()), nowMs);

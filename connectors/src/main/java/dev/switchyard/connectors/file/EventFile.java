@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.ingest.GzipMembers;
 import java.io.BufferedInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
+import java.util.Objects;
 
 /** The events of a file or a pipe, plain or gzipped, a chunk at a time. */
 final class EventFile {
@@ -23,11 +23,15 @@ final class EventFile {
     private final EventSplitter splitter = new EventSplitter();
     private final byte[] buffer = new byte[CHUNK_BYTES];
     private final InputStream text;
+    private boolean begun;
     private boolean ended;
 
     EventFile(InputStream source) throws IOException {
         InputStream raw = new BufferedInputStream(source);
-        text = startsWith(raw, GZIP_MARK) ? new BufferedInputStream(gunzip(raw)) : raw;
+        text = startsWith(raw, GZIP_MARK) ? new BufferedInputStream(new GzipMembers(raw)) : raw;
+    }
+
+    private void passByteOrderMark() throws IOException {
         if (startsWith(text, UTF_16LE_MARK) || startsWith(text, UTF_16BE_MARK)) {
             throw Failure.refused("the input is in UTF-16, but JSON must be UTF-8: save it as UTF-8");
         }
@@ -43,12 +47,17 @@ final class EventFile {
     /** Waits for some input, but not for a whole chunk. A failure to read is the last piece. */
     List<EventSplitter.Piece> next() {
         try {
+            if (!begun) {
+                begun = true;
+                passByteOrderMark();
+            }
             int length = text.read(buffer);
             ended = length < 0;
             return ended ? splitter.finish() : splitter.feed(Bytes.of(Arrays.copyOf(buffer, length)));
         } catch (IOException e) {
             ended = true;
-            String problem = "the input cannot be read from here on: " + e.getMessage();
+            String problem =
+                    "the input cannot be read from here on: " + Objects.toString(e.getMessage(), "it ends early");
             return List.of(new EventSplitter.Piece(splitter.line(), Bytes.EMPTY, problem));
         }
     }
@@ -58,16 +67,5 @@ final class EventFile {
         byte[] start = in.readNBytes(mark.length);
         in.reset();
         return Arrays.equals(start, mark);
-    }
-
-    /** GZIPInputStream silently ends after a member if no byte is available at once, as happens on a pipe. */
-    private static InputStream gunzip(InputStream raw) throws IOException {
-        InputStream alwaysMore = new FilterInputStream(raw) {
-            @Override
-            public int available() {
-                return 1;
-            }
-        };
-        return new GZIPInputStream(alwaysMore, CHUNK_BYTES);
     }
 }

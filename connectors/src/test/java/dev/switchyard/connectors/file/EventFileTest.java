@@ -1,5 +1,6 @@
 package dev.switchyard.connectors.file;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,11 +57,7 @@ class EventFileTest {
 
     @Test
     void gzipIsReadToItsLastMemberAndOneCutShortIsReported() throws IOException {
-        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
-        try (OutputStream out = new GZIPOutputStream(zipped)) {
-            out.write("{}\n".getBytes(UTF_8));
-        }
-        byte[] member = zipped.toByteArray();
+        byte[] member = zip("{}\n");
 
         assertThat(read(new SequenceInputStream(trickle(member), trickle(member))))
                 .containsExactly("1 {}", "2 {}");
@@ -68,6 +65,30 @@ class EventFileTest {
                 .last()
                 .asString()
                 .contains("cannot be read");
+    }
+
+    @Test
+    void whatFollowsAGzipMemberIsReadOrReported() throws IOException {
+        String member = new String(zip("{}\n"), ISO_8859_1);
+
+        assertThat(readRaw(member + "\n" + member + "\r\n\0\0")).containsExactly("1 {}", "2 {}");
+        for (String after : List.of("{}\n", "junk" + member, "\u001f", member.substring(0, 12))) {
+            List<String> pieces = readRaw(member + after);
+            assertThat(pieces.get(0)).isEqualTo("1 {}");
+            assertThat(pieces).last().asString().contains("cannot be read");
+        }
+    }
+
+    private static List<String> readRaw(String bytes) throws IOException {
+        return read(new ByteArrayInputStream(bytes.getBytes(ISO_8859_1)));
+    }
+
+    private static byte[] zip(String text) throws IOException {
+        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(zipped)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return zipped.toByteArray();
     }
 
     /** Checks too that it makes no difference where the chunks end. */

@@ -1,6 +1,9 @@
 package dev.switchyard.core.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -18,6 +21,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a job the event at which a reader stands. */
@@ -33,6 +37,9 @@ final class EventView implements Event {
                 .maxNameLength(EventFormat.MAX_REST_BYTES)
                 .maxNumberLength(EventFormat.MAX_REST_BYTES)
                 .build();
+
+        /** A pair of surrogates, a lone one (the group), or any other escape. */
+        static final Pattern ESCAPE = Pattern.compile("(?i)\\\\ud[89ab]..\\\\ud[c-f]..|(\\\\ud[89a-f]..)|\\\\.");
 
         static final ObjectReader OBJECT = new JsonMapper(
                         JsonFactory.builder().streamReadConstraints(LIMITS).build())
@@ -100,19 +107,30 @@ final class EventView implements Event {
 
     private Map<String, @Nullable Object> rest() {
         if (parsedOffset != reader.position()) {
-            parsedOffset = reader.position();
             rest = reader.rest().isEmpty() ? Map.of() : parse(reader.rest());
+            parsedOffset = reader.position();
         }
         return rest;
     }
 
     private static Map<String, @Nullable Object> parse(Bytes json) {
         try {
-            Map<String, @Nullable Object> members = Parser.OBJECT.readValue(json.array(), json.offset(), json.length());
+            Map<String, @Nullable Object> members = read(json);
             members.replaceAll((name, value) -> withDecimals(value));
             return members;
         } catch (IOException e) {
             throw new UncheckedIOException("the event's data is not a JSON object", e);
+        }
+    }
+
+    private static Map<String, @Nullable Object> read(Bytes json) throws IOException {
+        try {
+            return Parser.OBJECT.readValue(json.array(), json.offset(), json.length());
+        } catch (JsonParseException e) {
+            // Earlier releases accepted keys cut inside a character. What is left of it reads as U+FFFD.
+            String text = new String(json.array(), json.offset(), json.length(), UTF_8);
+            return Parser.OBJECT.readValue(
+                    Parser.ESCAPE.matcher(text).replaceAll(escape -> escape.group(1) == null ? "$0" : "\uFFFD"));
         }
     }
 

@@ -24,4 +24,15 @@ class EventViewTest {
         reader.next();
         assertThat(new EventView(reader).data()).isEqualTo(Map.of(key, new BigDecimal(number)));
     }
+
+    @Test
+    void aJobCanReadAKeyCutInsideAnEmojiThatAnEarlierReleaseAccepted() {
+        String rest = "{\"data\":{\"é\\uD83D\":1,\"k\":\"\\uD83D\\uDE00\\\\ud83d\"}}";
+        var sample = new RandomEvents.Sample("t", "m", "s", "1", EventFormat.nanos(RandomEvents.NOW_S, 0), null, rest);
+        BlockReader reader = BlockReader.alone(
+                RandomEvents.block(new BlockWriter(RandomEvents.KEY), List.of(sample), true, new Fingerprints()));
+        reader.next();
+
+        assertThat(new EventView(reader).data()).isEqualTo(Map.of("é\uFFFD", BigDecimal.ONE, "k", "😀\\ud83d"));
+    }
 }

@@ -8,6 +8,7 @@ import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
 import dev.switchyard.protocol.cloudevents.TooManyEventsException;
+import dev.switchyard.server.ingest.GzipMembers;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpUtil;
@@ -21,13 +22,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The CloudEvents HTTP binding: what the headers say about how to read a body. */
 final class EventBody {
     static final int MAX_BYTES = 16 * 1024 * 1024;
-    static final int MAX_EVENTS = 10_000;
+    static final int MAX_EVENTS = 100_000;
 
     private static final String ATTRIBUTE_PREFIX = "ce-";
     /** What curl declares unless it is told otherwise, so it says nothing of the body. */
@@ -35,9 +35,8 @@ final class EventBody {
 
     private EventBody() {}
 
-    /** The result may lie in {@code run}. */
-    static DecodedEvents decode(HttpHeaders headers, Bytes sent, Encoder run) {
-        Bytes body = isCompressed(headers) ? inflate(sent) : sent;
+    /** @param body inflated. The result may lie in it and in {@code run}. */
+    static DecodedEvents decode(HttpHeaders headers, Bytes body, Encoder run) {
         String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE);
         String mediaType =
                 contentType == null ? "" : contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
@@ -79,18 +78,25 @@ final class EventBody {
         };
     }
 
-    private static Bytes inflate(Bytes sent) {
-        try (InputStream in =
-                new GZIPInputStream(new ByteArrayInputStream(sent.array(), sent.offset(), sent.length()), 8192)) {
-            byte[] body = in.readNBytes(MAX_BYTES + 1);
-            if (body.length > MAX_BYTES) {
+    static Bytes inflate(Bytes sent, DecodeRoom.Turn turn) {
+        try (InputStream in = new GzipMembers(new ByteArrayInputStream(sent.array(), sent.offset(), sent.length()))) {
+            byte[] start = in.readNBytes(DecodeRoom.SMALL_BYTES);
+            if (start.length < DecodeRoom.SMALL_BYTES) {
+                return Bytes.of(start);
+            }
+            turn.reserve(MAX_BYTES);
+            byte[] rest = in.readNBytes(MAX_BYTES + 1 - start.length);
+            if (start.length + rest.length > MAX_BYTES) {
                 throw new Problem(
                         413, "the body is over " + (MAX_BYTES >> 20) + " MiB once inflated; no event was taken");
             }
-            return Bytes.of(body);
+            return new Encoder(start.length + rest.length)
+                    .putRaw(Bytes.of(start))
+                    .putRaw(Bytes.of(rest))
+                    .bytes();
         } catch (IOException e) {
-            throw Problem.badRequest(
-                    "the body is not valid gzip: " + Objects.toString(e.getMessage(), "it ends early"));
+            throw Problem.badRequest("the body is not valid gzip: " + Objects.toString(e.getMessage(), "it ends early")
+                    + "; no event was taken");
         }
     }
 

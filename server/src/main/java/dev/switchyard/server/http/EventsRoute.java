@@ -1,45 +1,54 @@
 package dev.switchyard.server.http;
 
+import dev.switchyard.client.BatchResult;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
-import dev.switchyard.server.ingest.Gateway;
-import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.runtime.MemoryAccount;
+import dev.switchyard.server.runtime.MemoryBudget;
+import dev.switchyard.transport.ByteBudget;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/events}. */
 final class EventsRoute {
     static final String PATH = "/v1/events";
 
-    /** Up to this size a body takes about a millisecond, and is decoded while it is still in the core's cache. */
-    private static final int INLINE_BYTES = 1024 * 1024;
-
     private static final long MAX_QUEUED_NS = TimeUnit.SECONDS.toNanos(2);
-
+    /** What an invalid event holds until the reply, though it may have been two bytes long. */
+    private static final long BYTES_PER_PROBLEM = 256;
     /** The gateway copies a run, so each network thread needs only one buffer. */
     private static final ThreadLocal<Encoder> RUNS = ThreadLocal.withInitial(Encoder::new);
 
-    private final Gateway gateway;
-    private final NodeMetrics metrics;
+    private final HttpApi.Services node;
     private final Executor decoders;
     private final VerdictWriter.Texts texts;
+    private final Route.Bodies bodies;
+    private final DecodeRoom room;
 
-    EventsRoute(Gateway gateway, Settings settings, NodeMetrics metrics, Executor decoders) {
-        this.gateway = gateway;
-        this.metrics = metrics;
+    EventsRoute(HttpApi.Services node, HttpLimits limits, Executor decoders) {
+        this.node = node;
         this.decoders = decoders;
-        texts = new VerdictWriter.Texts(settings);
+        texts = new VerdictWriter.Texts(node.settings());
+        MemoryAccount account = node.memory().account(MemoryBudget.Use.REQUESTS);
+        long half = account.limitBytes() / 2;
+        bodies = new Route.Bodies(
+                new ByteBudget(Math.min(limits.ingestBytes(), Math.max(half, 2L * EventBody.MAX_BYTES))),
+                () -> account.reachedLimit("Senders over HTTP get 429 until earlier requests are answered."));
+        room = new DecodeRoom(half);
+        account.watch(() -> bodies.bytes().taken() + room.takenBytes());
     }
 
-    Route route(HttpLimits limits) {
-        return Route.post(PATH, Access.INGEST, this::post).withBody(EventBody.MAX_BYTES, limits.ingestBytes());
+    Route route() {
+        return Route.post(PATH, Access.INGEST, this::post).withBody(EventBody.MAX_BYTES, bodies);
     }
 
     private CompletableFuture<Response> post(Request request) {
-        if (request.body().length() <= INLINE_BYTES && !EventBody.isCompressed(request.headers())) {
-            return submit(request, RUNS.get());
+        // A small body is decoded while it is still in the core's cache.
+        if (request.body().length() <= DecodeRoom.SMALL_BYTES && !EventBody.isCompressed(request.headers())) {
+            return submit(request, request.body(), RUNS.get());
         }
         long queuedNs = System.nanoTime();
         return CompletableFuture.completedFuture(request)
@@ -52,15 +61,37 @@ final class EventsRoute {
         if (waitedNs > MAX_QUEUED_NS) {
             throw Backlog.refusal(waitedNs);
         }
-        return submit(request, new Encoder(request.body().length()));
+        try (DecodeRoom.Turn turn = room.turn()) {
+            Bytes body = request.body();
+            if (EventBody.isCompressed(request.headers())) {
+                body = EventBody.inflate(body, turn);
+            } else {
+                turn.reserve(body.length());
+            }
+            return submit(request, body, new Encoder(body.length() / 2));
+        }
     }
 
-    private CompletableFuture<Response> submit(Request request, Encoder run) {
-        DecodedEvents events = EventBody.decode(request.headers(), request.body(), run);
-        VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics);
-        if (events.validCount() == 0) {
-            return CompletableFuture.completedFuture(writer.write(null));
+    private CompletableFuture<Response> submit(Request request, Bytes body, Encoder run) {
+        DecodedEvents events = EventBody.decode(request.headers(), body, run);
+        VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), node.metrics());
+        if (events.invalid().isEmpty()) {
+            return judge(events).thenApplyAsync(writer::write, request.network());
         }
-        return gateway.submit(events.run(), events.validCount()).thenApplyAsync(writer::write, request.network());
+        long heldBytes = Math.min(
+                events.invalid().size() * BYTES_PER_PROBLEM, bodies.bytes().capacity() / 2);
+        bodies.takeOrRefuse(heldBytes);
+        return judge(events)
+                .thenCombineAsync(
+                        node.invalid().keep(events.invalid()),
+                        (judged, kept) -> writer.write(judged),
+                        request.network())
+                .whenComplete((response, failure) -> bodies.bytes().give(heldBytes));
+    }
+
+    private CompletableFuture<? extends @Nullable BatchResult> judge(DecodedEvents events) {
+        return events.validCount() == 0
+                ? CompletableFuture.<@Nullable BatchResult>completedFuture(null)
+                : node.gateway().submit(events.run(), events.validCount());
     }
 }

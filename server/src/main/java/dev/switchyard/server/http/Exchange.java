@@ -114,7 +114,7 @@ final class Exchange {
 
     void release() {
         if (match != null) {
-            match.bodies().give(heldBytes);
+            match.route().bodies().bytes().give(heldBytes);
         }
         heldBytes = 0;
         body = Bytes.EMPTY.array();
@@ -138,9 +138,7 @@ final class Exchange {
         }
         if (needed > heldBytes) {
             int capacity = (int) Math.min(max, Math.max(needed, 2L * heldBytes));
-            if (!matched.bodies().tryTake(capacity - heldBytes)) {
-                throw new Problem(429, "this node has too many requests in flight, and took nothing of this one");
-            }
+            matched.route().bodies().takeOrRefuse(capacity - heldBytes);
             heldBytes = capacity;
             body = Arrays.copyOf(body, capacity);
         }

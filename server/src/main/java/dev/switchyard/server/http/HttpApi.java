@@ -4,8 +4,10 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.ControlClient;
 import dev.switchyard.server.ingest.Gateway;
+import dev.switchyard.server.ingest.InvalidEvents;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.Readers;
 import io.netty.channel.EventLoopGroup;
@@ -29,8 +31,10 @@ public final class HttpApi implements AutoCloseable {
             ClusterLink link,
             LedgerClient ledger,
             Gateway gateway,
+            InvalidEvents invalid,
             ControlClient control,
-            NodeMetrics metrics) {}
+            NodeMetrics metrics,
+            MemoryBudget memory) {}
 
     /**
      * @param tls null for plain HTTP
@@ -41,7 +45,7 @@ public final class HttpApi implements AutoCloseable {
     }
 
     HttpApi(EventLoopGroup loops, @Nullable SslContext tls, Services node, List<Route> moreRoutes, HttpLimits limits) {
-        routes.add(new EventsRoute(node.gateway(), node.settings(), node.metrics(), decoders).route(limits));
+        routes.add(new EventsRoute(node, limits, decoders).route());
         routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers).routes());
         routes.add(new UsageRoute(node.ledger(), node.settings(), renderers.prompt()).route());
         routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers.prompt()).routes());

@@ -1,5 +1,6 @@
 package dev.switchyard.server.http;
 
+import dev.switchyard.transport.ByteBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -9,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
  * @param path with placeholders as in OpenAPI: {@code /v1/tenants/{tenant}/usage}
  * @param query the parameters that it takes; any other is refused, so that a typo cannot widen a read
  * @param maxBodyBytes for one request
- * @param inFlightBytes for all its requests together. Each route has its own, so ingest cannot crowd out a rollback.
+ * @param bodies for all its requests together. Each route has its own, so ingest cannot crowd out a rollback.
  */
 public record Route(
         String method,
@@ -17,7 +18,7 @@ public record Route(
         Access access,
         List<String> query,
         int maxBodyBytes,
-        long inFlightBytes,
+        Bodies bodies,
         Handler handler) {
     private static final int SMALL_BODY_BYTES = 1024 * 1024;
 
@@ -28,19 +29,37 @@ public record Route(
         CompletableFuture<Response> handle(Request request);
     }
 
+    /** The memory for requests that are arriving or unanswered. */
+    public record Bodies(ByteBudget bytes, Runnable whenFull) {
+        static Bodies of(long bytes) {
+            return new Bodies(new ByteBudget(bytes), () -> {});
+        }
+
+        void takeOrRefuse(long more) {
+            if (!bytes.tryTake(more)) {
+                whenFull.run();
+                throw new Problem(429, "this node has too many requests in flight, and took nothing of this one");
+            }
+        }
+    }
+
     public static Route get(String path, Access access, Handler handler) {
-        return new Route("GET", path, access, List.of(), 0, 0, handler);
+        return new Route("GET", path, access, List.of(), 0, Bodies.of(0), handler);
     }
 
     public static Route post(String path, Access access, Handler handler) {
-        return new Route("POST", path, access, List.of(), SMALL_BODY_BYTES, 16L * SMALL_BODY_BYTES, handler);
+        return new Route("POST", path, access, List.of(), SMALL_BODY_BYTES, Bodies.of(16L * SMALL_BODY_BYTES), handler);
     }
 
     public Route withQuery(String... names) {
-        return new Route(method, path, access, List.of(names), maxBodyBytes, inFlightBytes, handler);
+        return new Route(method, path, access, List.of(names), maxBodyBytes, bodies, handler);
     }
 
     public Route withBody(int maxBytes, long maxInFlightBytes) {
-        return new Route(method, path, access, query, maxBytes, maxInFlightBytes, handler);
+        return withBody(maxBytes, Bodies.of(maxInFlightBytes));
+    }
+
+    Route withBody(int maxBytes, Bodies room) {
+        return new Route(method, path, access, query, maxBytes, room, handler);
     }
 }

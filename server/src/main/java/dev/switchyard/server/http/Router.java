@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.server.control.ClusterLink;
-import dev.switchyard.transport.ByteBudget;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -28,14 +27,14 @@ final class Router {
 
     private final ClusterLink link;
 
-    private record Entry(Route route, String[] segments, ByteBudget bodies) {}
+    private record Entry(Route route, String[] segments) {}
 
-    record Match(Route route, ByteBudget bodies, Grant grant, Map<String, String> parameters) {}
+    record Match(Route route, Grant grant, Map<String, String> parameters) {}
 
     Router(List<Route> routes, ClusterLink link) {
         this.link = link;
         entries = routes.stream()
-                .map(route -> new Entry(route, route.path().split("/", -1), new ByteBudget(route.inFlightBytes())))
+                .map(route -> new Entry(route, route.path().split("/", -1)))
                 .toList();
         events = find("POST", EventsRoute.PATH.split("/", -1));
     }
@@ -43,7 +42,7 @@ final class Router {
     /** Throws a {@link Problem} if the request may not go on. */
     Match match(HttpRequest head) {
         if (head.method().equals(HttpMethod.POST) && head.uri().equals(EventsRoute.PATH)) {
-            return new Match(events.route(), events.bodies(), authorize(events, head), Map.of());
+            return new Match(events.route(), authorize(events, head), Map.of());
         }
         // Netty gives one char for each byte, and people paste names into URLs without escaping them.
         String target = new String(head.uri().getBytes(StandardCharsets.ISO_8859_1), UTF_8);
@@ -53,7 +52,7 @@ final class Router {
                 head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name(), segments);
         Grant grant = authorize(entry, head);
         try {
-            return new Match(entry.route(), entry.bodies(), grant, parameters(entry, segments, uri));
+            return new Match(entry.route(), grant, parameters(entry, segments, uri));
         } catch (IllegalArgumentException e) {
             throw Problem.badRequest("the URL has a % that begins no escape; write a percent sign as %25");
         }

@@ -11,6 +11,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.server.metrics.NodeMetrics;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,6 @@ final class VerdictWriter {
     private static final Bytes OPEN = Bytes.of("{\"results\":[".getBytes(UTF_8));
     private static final Bytes DUPLICATE = Json.encode(new Result("duplicate", null, null, null));
     private static final Bytes ADJUSTED = Json.encode(new Result("adjusted", null, null, null));
-    private static final Bytes UNKNOWN = Json.encode(new Result("unknown", null, null, null));
     private static final int USUAL_BYTES = 58;
     private static final int VERDICTS = Verdict.values().length;
 
@@ -27,6 +27,8 @@ final class VerdictWriter {
     private final int count;
     private final SortedMap<Integer, String> problems;
     private final NodeMetrics metrics;
+    private Bytes unknown = Bytes.EMPTY;
+    private @Nullable String unknownDetail;
 
     private record Result(
             String status,
@@ -111,8 +113,17 @@ final class VerdictWriter {
             case TOO_LATE -> judged.mayHaveCounted(event) ? texts.mayHaveCounted : texts.tooLate;
             case TOO_EARLY -> texts.tooEarly;
             case INVALID -> refused("invalid", judged.problem(event));
-            case UNKNOWN -> UNKNOWN;
+            case UNKNOWN -> unknown(judged.problem(event));
         };
+    }
+
+    /** A request's unknown events nearly always share one cause. */
+    private Bytes unknown(@Nullable String detail) {
+        if (unknown.isEmpty() || !Objects.equals(detail, unknownDetail)) {
+            unknownDetail = detail;
+            unknown = Json.encode(new Result("unknown", null, null, detail));
+        }
+        return unknown;
     }
 
     private int status(int[] counts, @Nullable BatchResult judged) {

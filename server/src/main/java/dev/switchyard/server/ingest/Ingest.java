@@ -14,8 +14,7 @@ import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
-import dev.switchyard.server.ingest.late.LateKeeper;
-import dev.switchyard.server.ingest.late.LateListing;
+import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcRegistry;
 import java.time.Duration;
@@ -39,7 +38,6 @@ public final class Ingest implements AutoCloseable {
     private static final Duration GATEWAY_PATIENCE = Duration.ofSeconds(5);
 
     private static final long MAX_GATEWAY_BYTES = 256L << 20;
-    private static final long MAX_LATE_BYTES = 512L << 20;
     /** In a larger cluster, a gateway sends through a {@link Relay}. */
     private static final int MOST_DIRECT_NODES = Integer.getInteger("switchyard.mostDirectNodes", 256);
 
@@ -48,11 +46,11 @@ public final class Ingest implements AutoCloseable {
     private final LeaderScout scout;
     private final Submissions submissions;
     private final PartitionIngress local;
+    private final PartitionIngress fromClients;
     private final Relay relay;
     private final Router toLeaders;
     private final Router toRelays;
-    private final LateKeeper lateKeeper;
-    private final LateListing lateListing;
+    private final Refusals refusals;
     private volatile boolean large;
 
     /** @param replicas the status of each replica on this node */
@@ -66,11 +64,11 @@ public final class Ingest implements AutoCloseable {
         this.link = link;
         Settings settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
-        lateKeeper = new LateKeeper(config.data().resolve("late"), MAX_LATE_BYTES);
-        lateListing = new LateListing(peers, link::members);
+        refusals = new Refusals(config.data(), config.self().name(), peers, link);
         int partitions = settings.partitions();
         submissions = new Submissions(partitions, loop);
-        local = lateKeeper.around(ingress);
+        local = refusals.around(ingress);
+        fromClients = refusals.around((partition, events) -> ClientCheck.submit(ingress, partition, events));
         String self = config.self().peerAddress();
         RoutingPolicy policy = RoutingPolicy.forGateway(
                 GATEWAY_PATIENCE,
@@ -88,10 +86,10 @@ public final class Ingest implements AutoCloseable {
 
     /** Starts answering. The client port must admit only what {@link #admits} does. */
     public void serve(RpcRegistry clientPort, RpcRegistry peerPort) {
-        serve(clientPort, Member::clientAddress);
-        serve(peerPort, Member::peerAddress);
+        serve(clientPort, Member::clientAddress, fromClients);
+        serve(peerPort, Member::peerAddress, local);
         peerPort.register(IngestProtocol.RELAY, request -> submissions.submit(relay, request));
-        lateKeeper.serve(peerPort);
+        refusals.serve(peerPort);
         loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -105,8 +103,8 @@ public final class Ingest implements AutoCloseable {
         return (events, count) -> (large ? toRelays : toLeaders).submit(events, count, Map.of());
     }
 
-    public LateListing lateEvents() {
-        return lateListing;
+    public Refusals refusals() {
+        return refusals;
     }
 
     /** The bytes of events that the gateway holds while they await verdicts. */
@@ -119,16 +117,16 @@ public final class Ingest implements AutoCloseable {
         toRelays.close();
         toLeaders.close();
         loop.shutdownNow();
-        lateKeeper.close();
+        refusals.close();
     }
 
     private Carrier carrier(String self, PartitionIngress here, Carrier elsewhere) {
         return (address, runs) -> address.equals(self) ? submissions.judge(here, runs) : elsewhere.carry(address, runs);
     }
 
-    private void serve(RpcRegistry port, Function<Member, String> address) {
+    private void serve(RpcRegistry port, Function<Member, String> address, PartitionIngress ingress) {
         scout.serve(port, address);
-        port.register(IngestProtocol.SUBMIT, request -> submissions.submit(local, request));
+        port.register(IngestProtocol.SUBMIT, request -> submissions.submit(ingress, request));
         port.register(IngestProtocol.COLLECT, submissions::collect);
     }
 

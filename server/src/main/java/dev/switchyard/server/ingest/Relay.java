@@ -9,6 +9,7 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,9 +55,16 @@ final class Relay implements PartitionIngress {
             return Verdicts.of(result.overloaded() ? Verdicts.Outcome.OVERLOADED : Verdicts.Outcome.NOT_LEADER);
         }
         byte[] codes = new byte[result.size()];
+        Map<Integer, String> details = new HashMap<>();
         for (int event = 0; event < codes.length; event++) {
-            codes[event] = result.verdict(event).code();
+            codes[event] = result.mayHaveCounted(event)
+                    ? Verdict.MAY_HAVE_COUNTED
+                    : result.verdict(event).code();
+            String problem = result.problem(event);
+            if (problem != null) {
+                details.put(event, problem);
+            }
         }
-        return new Verdicts(Verdicts.Outcome.JUDGED, result.loggedAtS(0), codes);
+        return new Verdicts(Verdicts.Outcome.JUDGED, result.loggedAtS(0), codes, details);
     }
 }

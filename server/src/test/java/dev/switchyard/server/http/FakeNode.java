@@ -14,6 +14,7 @@ import dev.switchyard.server.control.ControlClient;
 import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.transport.Network;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
@@ -48,8 +49,10 @@ final class FakeNode implements AutoCloseable {
                 fake(ClusterLink.class),
                 fake(LedgerClient.class),
                 fake(Gateway.class),
+                events -> CompletableFuture.completedFuture(null),
                 fake(ControlClient.class),
-                new NodeMetrics());
+                new NodeMetrics(),
+                MemoryBudget.ofHeap());
         api = new HttpApi(network.loops(), null, services, List.of(), limits);
         port = api.listen("127.0.0.1", 0);
     }

@@ -1,6 +1,7 @@
 package dev.switchyard.server.http;
 
 import static dev.switchyard.server.http.RawClient.head;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -255,6 +256,23 @@ class HttpPortTest {
 
     private static String chunk(String text) {
         return Integer.toHexString(text.length()) + "\r\n" + text + "\r\n";
+    }
+
+    @Test
+    void everyGzipMemberCountsAndAnythingElseAfterOneIsAnError() throws IOException {
+        String member = new String(gzip(EVENT + "\n"), ISO_8859_1);
+        try (RawClient client = new RawClient(node.port)) {
+            assertThat(client.post(
+                                    "/v1/events",
+                                    (member + "\n" + member + "\n").getBytes(ISO_8859_1),
+                                    "Content-Encoding: gzip")
+                            .json()
+                            .findValuesAsText("status"))
+                    .containsExactly("accepted", "accepted");
+            assertThat(client.post("/v1/events", (member + EVENT).getBytes(ISO_8859_1), "Content-Encoding: gzip")
+                            .body())
+                    .contains("400", "not gzip follows", "no event was taken");
+        }
     }
 
     private static byte[] gzip(String text) throws IOException {

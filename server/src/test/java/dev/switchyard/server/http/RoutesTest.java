@@ -71,12 +71,12 @@ class RoutesTest {
     }
 
     @Test
-    void aRequestHoldsTenThousandEvents() throws IOException {
-        String lines = (EVENT + "\n").repeat(10_000);
+    void aRequestHoldsAHundredThousandEvents() throws IOException {
+        String lines = (EVENT + "\n").repeat(100_000);
         assertThat(client.post("/v1/events", lines, "Content-Type: application/x-ndjson")
                         .json()
                         .get("results"))
-                .hasSize(10_000);
+                .hasSize(100_000);
         assertThat(client.post("/v1/events", lines + EVENT, "Content-Type: application/x-ndjson")
                         .status())
                 .isEqualTo(413);

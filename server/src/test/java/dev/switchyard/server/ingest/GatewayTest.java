@@ -103,7 +103,8 @@ class GatewayTest extends IngestFixture {
         List<LateEvents.Event> listed = new ArrayList<>();
         String after = null;
         do {
-            LateEvents page = first.ingest.lateEvents().list(null, after, 70).join();
+            LateEvents page =
+                    first.ingest.refusals().listing().late(null, after, 70).join();
             assertThat(page.missingNodes()).isEmpty();
             assertThat(page.dropped()).isZero();
             listed.addAll(page.events());
@@ -111,12 +112,17 @@ class GatewayTest extends IngestFixture {
         } while (after != null);
         assertThat(listed.stream().map(event -> Integer.valueOf(event.value())).sorted())
                 .isEqualTo(IntStream.range(0, 500).boxed().toList());
-        assertThat(first.ingest.lateEvents().list("tenant-7", null, 70).join().events())
+        assertThat(first.ingest
+                        .refusals()
+                        .listing()
+                        .late("tenant-7", null, 70)
+                        .join()
+                        .events())
                 .hasSize(10)
                 .allMatch(event -> event.tenant().equals("tenant-7"));
 
         cluster.nodes.get(1).kill();
-        assertThat(first.ingest.lateEvents().list(null, null, 70).join().missingNodes())
+        assertThat(first.ingest.refusals().listing().late(null, null, 70).join().missingNodes())
                 .containsExactly("node-1");
     }
 }

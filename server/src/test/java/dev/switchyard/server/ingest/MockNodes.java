@@ -7,6 +7,7 @@ import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventReader;
@@ -149,6 +150,9 @@ final class MockNodes implements AutoCloseable {
         if (event.timeS() < LOG_TIME_S - settings.latenessS()) {
             return Verdict.TOO_LATE;
         }
+        if (event.timeS() > LOG_TIME_S + settings.maxFutureS()) {
+            return Verdict.TOO_EARLY;
+        }
         return accepted.add(List.of(event.tenant(), event.meter(), event.source(), event.id()))
                 ? Verdict.ACCEPTED
                 : Verdict.DUPLICATE;
@@ -182,6 +186,7 @@ final class MockNodes implements AutoCloseable {
                 new Class<?>[] {ClusterLink.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
                     case "members" -> members;
+                    case "timeline" -> Timeline.EMPTY.withTick(LOG_TIME_S);
                     case "placement" -> groups().collect(Collectors.toMap(group -> group, group -> names()));
                     case "authenticate" -> grant((String) arguments[0]);
                     default -> throw new UnsupportedOperationException(method.getName());

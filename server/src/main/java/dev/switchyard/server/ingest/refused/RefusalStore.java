@@ -1,9 +1,9 @@
-package dev.switchyard.server.ingest.late;
+package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Verdict;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -25,12 +25,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's refused late events, by identity. Past its size, RocksDB deletes its oldest files. Each write carries a
- * marker with the count of refusals before it, so the first marker left says how many went that way. One thread uses it.
+ * One list of refused events on one node, by identity. Past its size, RocksDB deletes its oldest files. Each write carries
+ * a marker with the count of the node's own refusals before it, so the first marker left says how many went that way. One
+ * thread uses it.
  */
-final class LateStore implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(LateStore.class);
-    private static final int FORMAT = 1;
+final class RefusalStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RefusalStore.class);
+    private static final int FORMAT = 2;
+    /** Has only a time and an event, which was too late. */
+    private static final int FIRST_FORMAT = 1;
+
     private static final byte MARKER_TAG = 0;
     private static final int FILES = 32;
 
@@ -38,14 +42,11 @@ final class LateStore implements AutoCloseable {
     private final Options options;
     private final WriteOptions unsynced;
     private final RocksDB db;
-    private final LateKeys keys = new LateKeys();
+    private final RefusalKeys keys = new RefusalKeys();
     private long written;
     private long skipped;
 
-    /** Events that were refused at one log time. */
-    record Refusal(long atS, Bytes events) {}
-
-    LateStore(Path folder, long maxBytes) throws IOException, RocksDBException {
+    RefusalStore(Path folder, long maxBytes) throws IOException, RocksDBException {
         RocksDB.loadLibrary();
         Files.createDirectories(folder);
         fifo = new CompactionOptionsFIFO().setMaxTableFilesSize(maxBytes);
@@ -74,10 +75,10 @@ final class LateStore implements AutoCloseable {
         }
     }
 
-    /** Starts afresh if the folder is damaged. Its events are nowhere else, so it is kept under another name. */
-    static LateStore open(Path folder, long maxBytes) throws IOException, RocksDBException {
+    /** Starts afresh if the folder is damaged. Some of its events may be nowhere else, so it is kept under another name. */
+    static RefusalStore open(Path folder, long maxBytes) throws IOException, RocksDBException {
         try {
-            return new LateStore(folder, maxBytes);
+            return new RefusalStore(folder, maxBytes);
         } catch (RocksDBException e) {
             if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
                 throw e;
@@ -85,23 +86,23 @@ final class LateStore implements AutoCloseable {
             Path aside = folder.resolveSibling(folder.getFileName() + "-damaged-" + System.currentTimeMillis());
             Files.move(folder, aside);
             LOG.warn(
-                    "The store of refused late events is damaged ({}). It starts afresh, and the old one is in {}",
+                    "The store of refused events is damaged ({}). It starts afresh, and the old one is in {}",
                     e.getMessage(),
                     aside);
-            return new LateStore(folder, maxBytes);
+            return new RefusalStore(folder, maxBytes);
         }
     }
 
-    /** The write survives the process at once, and the machine after {@link #sync}. */
-    void add(List<Refusal> refusals, long newlySkipped) throws RocksDBException {
-        long count = written;
+    /**
+     * The write survives the process at once, and the machine after {@link #sync}.
+     *
+     * @param own how many of them this node refused itself; copies are counted where they came from
+     */
+    void add(List<Refusal> refusals, int own, long newlySkipped) throws RocksDBException {
+        long count = written + own;
         try (WriteBatch batch = new WriteBatch()) {
             for (Refusal refusal : refusals) {
-                for (EventReader event = new EventReader(refusal.events); event.next(); count++) {
-                    Encoder value =
-                            start().putSigned(refusal.atS).putRaw(event.array(), event.offset(), event.length());
-                    batch.put(keys.of(event), value.bytes().copy());
-                }
+                batch.put(keys.of(refusal), refusal.write(start()).bytes().copy());
             }
             Encoder totals = start().putVarint(count).putVarint(skipped + newlySkipped);
             batch.put(marker(written), totals.bytes().copy());
@@ -115,23 +116,23 @@ final class LateStore implements AutoCloseable {
         db.syncWal();
     }
 
-    LatePage read(LateQuery query, long newlySkipped) throws RocksDBException {
+    RefusalPage read(RefusalQuery query, long newlySkipped) throws RocksDBException {
         try (RocksIterator cursor = db.newIterator()) {
             cursor.seekToFirst();
             long trimmed = cursor.isValid() ? ByteBuffer.wrap(cursor.key()).getLong(1) : written;
             // Appending a zero gives the very next key.
             byte[] next = Arrays.copyOf(query.after(), query.after().length + 1);
             cursor.seek(Arrays.compareUnsigned(next, query.prefix()) > 0 ? next : query.prefix());
-            List<LatePage.Entry> entries = new ArrayList<>();
+            List<RefusalPage.Entry> entries = new ArrayList<>();
             for (long bytes = 0;
                     matches(cursor, query) && entries.size() < query.maxEntries() && bytes < query.maxBytes();
                     cursor.next()) {
-                Decoder in = open(cursor.value());
-                entries.add(new LatePage.Entry(cursor.key(), in.getSigned(), in.getRest()));
-                bytes += in.position();
+                byte[] value = cursor.value();
+                entries.add(new RefusalPage.Entry(cursor.key(), refusal(value)));
+                bytes += value.length;
             }
             cursor.status();
-            return new LatePage(entries, matches(cursor, query), trimmed + skipped + newlySkipped);
+            return new RefusalPage(entries, matches(cursor, query), trimmed + skipped + newlySkipped);
         }
     }
 
@@ -143,7 +144,7 @@ final class LateStore implements AutoCloseable {
         fifo.close();
     }
 
-    private static boolean matches(RocksIterator cursor, LateQuery query) {
+    private static boolean matches(RocksIterator cursor, RefusalQuery query) {
         return cursor.isValid() && Arrays.equals(Arrays.copyOf(cursor.key(), query.prefix().length), query.prefix());
     }
 
@@ -159,6 +160,15 @@ final class LateStore implements AutoCloseable {
     }
 
     private static Decoder open(byte[] value) {
-        return new Decoder(Bytes.of(value)).expectFormat(FORMAT, "the store of late events");
+        int format = value[0] == FIRST_FORMAT ? FIRST_FORMAT : FORMAT;
+        return new Decoder(Bytes.of(value)).expectFormat(format, "the store of refused events");
+    }
+
+    /** The releases that wrote the first format could not tell whether a late event had counted. */
+    private static Refusal refusal(byte[] value) {
+        Decoder in = open(value);
+        return value[0] == FIRST_FORMAT
+                ? new Refusal(in.getSigned(), Verdict.MAY_HAVE_COUNTED, "", false, in.getRest())
+                : Refusal.read(in);
     }
 }

@@ -1,20 +1,13 @@
-package dev.switchyard.server.ingest.late;
+package dev.switchyard.server.ingest.refused;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import dev.switchyard.client.api.LateEvents;
+import dev.switchyard.client.api.RefusedEvents;
 import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.EventReader;
-import dev.switchyard.protocol.Json;
-import dev.switchyard.protocol.MalformedException;
-import dev.switchyard.server.ingest.late.LatePage.Entry;
+import dev.switchyard.server.ingest.refused.RefusalPage.Entry;
 import dev.switchyard.transport.Rpc;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -29,8 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the whole cluster's refused late events, by merging a page from every node. */
-public final class LateListing {
+/** Lists the whole cluster's refused events, by merging a page from every node. */
+public final class RefusalListing {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_FETCH_BYTES = 8 << 20;
     private static final int MIN_NODE_ENTRIES = 32;
@@ -39,7 +32,9 @@ public final class LateListing {
     private final Rpc peers;
     private final Supplier<List<Member>> members;
 
-    public LateListing(Rpc peers, Supplier<List<Member>> members) {
+    private record Merged(List<Refusal> refusals, @Nullable String next, long dropped, List<String> missing) {}
+
+    RefusalListing(Rpc peers, Supplier<List<Member>> members) {
         this.peers = peers;
         this.members = members;
     }
@@ -50,22 +45,39 @@ public final class LateListing {
      * @param tenant null for all
      * @param after the previous page's {@code next}; anything else throws {@link IllegalArgumentException}
      */
-    public CompletableFuture<LateEvents> list(@Nullable String tenant, @Nullable String after, int limit) {
+    public CompletableFuture<LateEvents> late(@Nullable String tenant, @Nullable String after, int limit) {
+        return list(RefusalList.LATE, tenant, after, limit)
+                .thenApply(page -> new LateEvents(
+                        page.refusals.stream().map(RefusalText::late).toList(), page.next, page.dropped, page.missing));
+    }
+
+    /** As {@link #late}. */
+    public CompletableFuture<RefusedEvents> invalidOrEarly(@Nullable String tenant, @Nullable String after, int limit) {
+        return list(RefusalList.INVALID_OR_EARLY, tenant, after, limit)
+                .thenApply(page -> new RefusedEvents(
+                        page.refusals.stream().map(RefusalText::refused).toList(),
+                        page.next,
+                        page.dropped,
+                        page.missing));
+    }
+
+    private CompletableFuture<Merged> list(
+            RefusalList list, @Nullable String tenant, @Nullable String after, int limit) {
         List<Member> nodes = members.get();
         if (nodes.isEmpty()) {
             return CompletableFuture.failedFuture(new IllegalStateException("this node does not know the others yet"));
         }
         int perNode = Math.min(limit, Math.max(MIN_NODE_ENTRIES, 4 * limit / nodes.size()));
-        Bytes query = new LateQuery(
-                        new LateKeys().prefix(tenant), cursor(after), perNode, MAX_FETCH_BYTES / nodes.size())
+        Bytes query = new RefusalQuery(
+                        list, new RefusalKeys().prefix(tenant), cursor(after), perNode, MAX_FETCH_BYTES / nodes.size())
                 .encode();
         Set<String> missing = ConcurrentHashMap.newKeySet();
-        List<CompletableFuture<LatePage>> pages = nodes.stream()
-                .map(node -> peers.call(node.peerAddress(), IngestProtocol.LIST_LATE, TIMEOUT, query)
-                        .thenApply(LatePage::decode)
+        List<CompletableFuture<RefusalPage>> pages = nodes.stream()
+                .map(node -> peers.call(node.peerAddress(), IngestProtocol.LIST_REFUSALS, TIMEOUT, query)
+                        .thenApply(RefusalPage::decode)
                         .exceptionally(failure -> {
                             missing.add(node.name());
-                            return LatePage.EMPTY;
+                            return RefusalPage.EMPTY;
                         }))
                 .toList();
         return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
@@ -74,52 +86,32 @@ public final class LateListing {
     }
 
     private static byte[] cursor(@Nullable String after) {
-        if (after != null && !after.matches("\\p{XDigit}{" + 2 * LateKeys.LENGTH + "}")) {
+        if (after != null && !after.matches("\\p{XDigit}{" + 2 * RefusalKeys.LENGTH + "}")) {
             throw new IllegalArgumentException("'after' must be the 'next' of an earlier page");
         }
         return after == null ? new byte[0] : HexFormat.of().parseHex(after);
     }
 
-    private static LateEvents merge(List<LatePage> pages, int limit, Set<String> missing) {
+    private static Merged merge(List<RefusalPage> pages, int limit, Set<String> missing) {
         NavigableMap<byte[], Entry> merged = new TreeMap<>(KEY_ORDER);
         pages.stream()
                 .flatMap(page -> page.entries().stream())
-                .forEach(entry -> merged.merge(entry.key(), entry, (a, b) -> a.refusedAtS() >= b.refusedAtS() ? a : b));
+                .forEach(entry -> merged.merge(
+                        entry.key(),
+                        entry,
+                        (a, b) -> a.refusal().atS() >= b.refusal().atS() ? a : b));
         // Past the end of a page that was cut short, that node's events would be passed over.
         Optional<byte[]> completeTo = pages.stream()
-                .filter(LatePage::more)
+                .filter(RefusalPage::more)
                 .map(page -> page.entries().get(page.entries().size() - 1).key())
                 .min(KEY_ORDER);
         Map<byte[], Entry> complete = completeTo.isEmpty() ? merged : merged.headMap(completeTo.get(), true);
         List<Entry> entries = complete.values().stream().limit(limit).toList();
         boolean more = completeTo.isPresent() || merged.size() > limit;
-        return new LateEvents(
-                entries.stream().map(LateListing::describe).toList(),
+        return new Merged(
+                entries.stream().map(Entry::refusal).toList(),
                 more ? HexFormat.of().formatHex(entries.get(entries.size() - 1).key()) : null,
-                pages.stream().mapToLong(LatePage::dropped).sum(),
+                pages.stream().mapToLong(RefusalPage::dropped).sum(),
                 missing.stream().sorted().toList());
-    }
-
-    private static LateEvents.Event describe(Entry entry) {
-        EventReader event = new EventReader(entry.event());
-        event.next();
-        return new LateEvents.Event(
-                event.tenant(),
-                event.meter(),
-                event.source(),
-                event.id(),
-                event.time(),
-                event.value().isAbsent() ? null : event.value().toBigDecimal().toPlainString(),
-                event.rest().isEmpty() ? null : parse(event.rest()),
-                Instant.ofEpochSecond(entry.refusedAtS()));
-    }
-
-    /** Ingest does not parse these bytes, and one sender's rubbish must not hide everyone's events. */
-    private static JsonNode parse(Bytes rest) {
-        try {
-            return Json.decode(rest, JsonNode.class);
-        } catch (MalformedException e) {
-            return TextNode.valueOf(new String(rest.copy(), UTF_8));
-        }
     }
 }

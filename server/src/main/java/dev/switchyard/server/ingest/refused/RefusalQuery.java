@@ -1,13 +1,14 @@
-package dev.switchyard.server.ingest.late;
+package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 
 /** Asks a node for the entries whose keys start with a prefix and come after a key. It gets at least one, if any. */
-record LateQuery(byte[] prefix, byte[] after, int maxEntries, int maxBytes) {
+record RefusalQuery(RefusalList list, byte[] prefix, byte[] after, int maxEntries, int maxBytes) {
     Bytes encode() {
         return IngestProtocol.start()
+                .putString(list.name())
                 .putBytes(Bytes.of(prefix))
                 .putBytes(Bytes.of(after))
                 .putVarint(maxEntries)
@@ -15,8 +16,13 @@ record LateQuery(byte[] prefix, byte[] after, int maxEntries, int maxBytes) {
                 .bytes();
     }
 
-    static LateQuery decode(Bytes request) {
+    static RefusalQuery decode(Bytes request) {
         Decoder in = IngestProtocol.open(request);
-        return new LateQuery(in.getBytes().copy(), in.getBytes().copy(), in.getInt(), in.getInt());
+        return new RefusalQuery(
+                RefusalList.valueOf(in.getString()),
+                in.getBytes().copy(),
+                in.getBytes().copy(),
+                in.getInt(),
+                in.getInt());
     }
 }

@@ -1,4 +1,4 @@
-package dev.switchyard.server.ingest.late;
+package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.protocol.Bytes;
@@ -13,27 +13,26 @@ import java.util.List;
  * @param more whether the node has others after them
  * @param dropped how many refusals the node has not kept, for want of room or time
  */
-record LatePage(List<Entry> entries, boolean more, long dropped) {
-    static final LatePage EMPTY = new LatePage(List.of(), false, 0);
+record RefusalPage(List<Entry> entries, boolean more, long dropped) {
+    static final RefusalPage EMPTY = new RefusalPage(List.of(), false, 0);
 
-    /** @param key a {@link LateKeys key}, which is the same for one identity on every node */
-    record Entry(byte[] key, long refusedAtS, Bytes event) {}
+    /** @param key a {@link RefusalKeys key}, which is the same for one identity on every node */
+    record Entry(byte[] key, Refusal refusal) {}
 
     Bytes encode() {
         Encoder out = IngestProtocol.start().putBoolean(more).putVarint(dropped);
-        entries.forEach(entry ->
-                out.putBytes(Bytes.of(entry.key)).putSigned(entry.refusedAtS).putBytes(entry.event));
+        entries.forEach(entry -> entry.refusal.write(out.putBytes(Bytes.of(entry.key))));
         return out.bytes();
     }
 
-    static LatePage decode(Bytes reply) {
+    static RefusalPage decode(Bytes reply) {
         Decoder in = IngestProtocol.open(reply);
         boolean more = in.getBoolean();
         long dropped = in.getVarint();
         List<Entry> entries = new ArrayList<>();
         while (in.hasMore()) {
-            entries.add(new Entry(in.getBytes().copy(), in.getSigned(), in.getBytes()));
+            entries.add(new Entry(in.getBytes().copy(), Refusal.read(in)));
         }
-        return new LatePage(entries, more, dropped);
+        return new RefusalPage(entries, more, dropped);
     }
 }

@@ -1,0 +1,42 @@
+package dev.switchyard.cli.operate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.cli.Text;
+import dev.switchyard.client.api.ClusterApi;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Shows a page of one of the lists of refused events. */
+abstract class RefusalListCommand extends ClusterCommand {
+    @Option(names = "--tenant", paramLabel = "TENANT", description = "Only this tenant's.")
+    private @Nullable String tenant;
+
+    @Option(names = "--limit", paramLabel = "N", description = "How many, up to 10,000. Default: 100.")
+    private int limit = 100;
+
+    @Option(names = "--after", paramLabel = "CURSOR", description = "Go on from the end of an earlier page.")
+    private @Nullable String after;
+
+    JsonNode fetch(String path) {
+        return connect()
+                .get(path + "?limit=" + limit
+                        + (tenant == null ? "" : "&tenant=" + ClusterApi.escape(tenant))
+                        + (after == null ? "" : "&after=" + ClusterApi.escape(after)));
+    }
+
+    void noteWhatIsLeftOut(@Nullable String next, long dropped, List<String> missingNodes) {
+        if (next != null) {
+            out.note("There are more: add --after " + next);
+        }
+        if (dropped > 0) {
+            out.note("Not listed, because the store is bounded: " + Text.count(dropped, "refusal") + ".");
+        }
+        if (!missingNodes.isEmpty()) {
+            out.note("No answer from " + String.join(", ", missingNodes)
+                    + (missingNodes.size() == 1
+                            ? ", whose events are listed from their copies."
+                            : ". Events may be missing."));
+        }
+    }
+}

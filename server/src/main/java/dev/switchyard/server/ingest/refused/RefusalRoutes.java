@@ -1,0 +1,38 @@
+package dev.switchyard.server.ingest.refused;
+
+import dev.switchyard.server.http.Access;
+import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.http.Request;
+import dev.switchyard.server.http.Response;
+import dev.switchyard.server.http.Route;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** {@code GET /v1/late-events} and {@code GET /v1/refused-events}. */
+public final class RefusalRoutes {
+    private interface Lister {
+        CompletableFuture<?> list(@Nullable String tenant, @Nullable String after, int limit);
+    }
+
+    private RefusalRoutes() {}
+
+    public static List<Route> of(Refusals refusals) {
+        RefusalListing listing = refusals.listing();
+        return List.of(route("/v1/late-events", listing::late), route("/v1/refused-events", listing::invalidOrEarly));
+    }
+
+    private static Route route(String path, Lister lister) {
+        return Route.get(path, Access.READ, request -> list(lister, request)).withQuery("tenant", "after", "limit");
+    }
+
+    private static CompletableFuture<Response> list(Lister lister, Request request) {
+        int limit = (int) request.number("limit", 1, 10_000, 1_000);
+        try {
+            return lister.list(request.visibleTenant(), request.optional("after"), limit)
+                    .thenApplyAsync(Response::json);
+        } catch (IllegalArgumentException e) {
+            throw Problem.badRequest(String.valueOf(e.getMessage()));
+        }
+    }
+}

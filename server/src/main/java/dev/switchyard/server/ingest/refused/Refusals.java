@@ -1,0 +1,131 @@
+package dev.switchyard.server.ingest.refused;
+
+import dev.switchyard.client.internal.IngestProtocol;
+import dev.switchyard.client.internal.PartitionIngress;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.cloudevents.InvalidEvent;
+import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.transport.Rpc;
+import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcRegistry;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Keeps the events that this node refuses, here and on two other nodes. Trouble with that never changes a verdict. */
+public final class Refusals implements AutoCloseable {
+    private static final long MAX_LIST_BYTES = 512L << 20;
+    private static final long MAX_WRITE_WAIT_MS = 200;
+    private static final long MAX_COPY_WAIT_MS = 1_000;
+
+    private final ClusterLink link;
+    private final Map<RefusalList, RefusalKeeper> keepers = new EnumMap<>(RefusalList.class);
+    private final RefusalCopier copier;
+    private final RefusalListing listing;
+
+    public Refusals(Path data, String self, Rpc peers, ClusterLink link) {
+        this.link = link;
+        for (RefusalList list : RefusalList.values()) {
+            keepers.put(list, new RefusalKeeper(data.resolve(list.folder), MAX_LIST_BYTES));
+        }
+        copier = new RefusalCopier(self, peers, link::members);
+        listing = new RefusalListing(peers, link::members);
+    }
+
+    /** A refusal is answered once it is kept, so that whoever hears of it can list it, even if this node is lost. */
+    public PartitionIngress around(PartitionIngress ingress) {
+        return (partition, events) -> ingress.submit(partition, events).thenCompose(verdicts -> keep(events, verdicts));
+    }
+
+    /** For events that reach no partition. It copies their texts, and completes normally within about a second. */
+    public CompletableFuture<Void> keepInvalid(List<InvalidEvent> events) {
+        long nowS = link.timeline().timeS();
+        RefusalBatch.Builder batch = begin(RefusalList.INVALID_OR_EARLY);
+        events.forEach(event -> batch.add(Refusal.of(nowS, event)));
+        return keep(batch);
+    }
+
+    public void serve(RpcRegistry peerPort) {
+        peerPort.register(IngestProtocol.COPY_REFUSALS, request -> takeCopy(RefusalBatch.decode(request)));
+        peerPort.register(IngestProtocol.LIST_REFUSALS, request -> {
+            RefusalQuery query = RefusalQuery.decode(request);
+            return keeper(query.list()).read(query).thenApply(RefusalPage::encode);
+        });
+    }
+
+    public RefusalListing listing() {
+        return listing;
+    }
+
+    @Override
+    public void close() {
+        keepers.values().forEach(RefusalKeeper::close);
+    }
+
+    private CompletableFuture<Verdicts> keep(Bytes events, Verdicts verdicts) {
+        if (!hasRefusal(verdicts.codes())) {
+            return CompletableFuture.completedFuture(verdicts);
+        }
+        Map<RefusalList, RefusalBatch.Builder> batches = new EnumMap<>(RefusalList.class);
+        EventReader event = new EventReader(events);
+        for (int index = 0; event.next(); index++) {
+            Verdict verdict = verdicts.get(index);
+            RefusalList list = RefusalList.of(verdict);
+            if (list != null) {
+                String detail =
+                        verdicts.details().getOrDefault(index, verdict == Verdict.INVALID ? Verdicts.BAD_FORMAT : "");
+                Bytes record = new Bytes(event.array(), event.offset(), event.length());
+                batches.computeIfAbsent(list, this::begin)
+                        .add(new Refusal(verdicts.loggedAtS(), verdicts.codes()[index], detail, false, record));
+            }
+        }
+        return CompletableFuture.allOf(batches.values().stream().map(this::keep).toArray(CompletableFuture<?>[]::new))
+                .thenApply(kept -> verdicts);
+    }
+
+    private static boolean hasRefusal(byte[] codes) {
+        for (byte code : codes) {
+            if (code != Verdict.ACCEPTED.code() && RefusalList.of(Verdict.of(code)) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private RefusalBatch.Builder begin(RefusalList list) {
+        return new RefusalBatch.Builder(list, keeper(list).room());
+    }
+
+    private CompletableFuture<Void> keep(RefusalBatch.Builder gathered) {
+        RefusalBatch batch = gathered.build();
+        RefusalKeeper keeper = keeper(batch.list());
+        keeper.skip(gathered.skipped);
+        if (gathered.taken == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(
+                keeper.add(batch, gathered.taken).completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS),
+                copier.copy(batch).completeOnTimeout(null, MAX_COPY_WAIT_MS, TimeUnit.MILLISECONDS));
+    }
+
+    /** It answers before the write: a copy in this node's memory already outlives the node that sent it. */
+    private CompletableFuture<Bytes> takeCopy(RefusalBatch batch) {
+        RefusalKeeper keeper = keeper(batch.list());
+        if (keeper.room() <= 0) {
+            throw new RpcException(RpcException.Kind.FAILED, "too many refusals are waiting for the disk");
+        }
+        keeper.add(batch, 0);
+        return CompletableFuture.completedFuture(Bytes.EMPTY);
+    }
+
+    private RefusalKeeper keeper(RefusalList list) {
+        return Objects.requireNonNull(keepers.get(list));
+    }
+}
