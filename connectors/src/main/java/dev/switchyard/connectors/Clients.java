@@ -14,11 +14,15 @@ public final class Clients {
     private Clients() {}
 
     public static SwitchyardClient connect(Connection cluster, Duration giveUpAfter) {
+        return connect(cluster, giveUpAfter, false);
+    }
+
+    public static SwitchyardClient connect(Connection cluster, Duration giveUpAfter, boolean backfill) {
         try {
             return SwitchyardClient.builder()
                     .endpoints(cluster.endpoint())
                     .memoryBytes(MEMORY_BYTES)
-                    .giveUpAfter(giveUpAfter)
+                    .giveUpAfter(giveUpAfter).backfill(backfill)
                     .connect();
         } catch (SwitchyardException e) {
             throw Failure.refused(String.valueOf(e.getMessage()));

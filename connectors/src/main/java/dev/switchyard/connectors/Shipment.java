@@ -59,14 +59,14 @@ public final class Shipment {
                 continue;
             }
             Verdict verdict = result.verdict(sent);
-            if (verdict != Verdict.ACCEPTED && verdict != Verdict.DUPLICATE) {
+            if (!verdict.isCounted()) {
                 setbacks.add(new Setback(index, verdict, detail(result, sent), result.wasInDoubt(sent)));
             }
             sent++;
         }
         int unknown = result.count(Verdict.UNKNOWN);
         Tally tally = new Tally(
-                result.count(Verdict.ACCEPTED), result.count(Verdict.DUPLICATE), setbacks.size() - unknown, unknown);
+                result.count(Verdict.ACCEPTED), result.count(Verdict.DUPLICATE), result.count(Verdict.ADJUSTED), setbacks.size() - unknown, unknown);
         return new Receipt(tally, setbacks);
     }
 

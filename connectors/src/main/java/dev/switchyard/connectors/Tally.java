@@ -4,26 +4,27 @@ import dev.switchyard.cli.Text;
 import java.util.Locale;
 
 /** How many events got each verdict. */
-public record Tally(long accepted, long duplicate, long refused, long unknown) {
-    public static final Tally NONE = new Tally(0, 0, 0, 0);
+public record Tally(long accepted, long duplicate, long adjusted, long refused, long unknown) {
+    public static final Tally NONE = new Tally(0, 0, 0, 0, 0);
 
     public Tally plus(Tally more) {
         return new Tally(
-                accepted + more.accepted, duplicate + more.duplicate, refused + more.refused, unknown + more.unknown);
+                accepted + more.accepted, duplicate + more.duplicate, adjusted + more.adjusted, refused + more.refused, unknown + more.unknown);
     }
 
     public long total() {
-        return accepted + duplicate + refused + unknown;
+        return accepted + duplicate + adjusted + refused + unknown;
     }
 
     @Override
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%s: %,d accepted, %,d duplicate, %,d refused, %,d unknown",
+                "%s: %,d accepted, %,d duplicate, %s%,d refused, %,d unknown",
                 Text.count(total(), "event"),
                 accepted,
                 duplicate,
+ adjusted == 0 ? "" : String.format(Locale.ROOT, "%,d adjusted, ", adjusted),
                 refused,
                 unknown);
     }

@@ -26,9 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Deliveries {
     private static final Logger LOG = LoggerFactory.getLogger(Deliveries.class);
-    private static final long MAX_BYTES = 48L << 20;
-    /** About what a record holds on the heap beside its value. */
-    private static final int RECORD_OVERHEAD_BYTES = 200;
+    /** A record in flight is on the heap up to four times: as read, decoded, batched, and in the client's queue. */
+    static final long MAX_BYTES = Math.min(48L << 20, Runtime.getRuntime().maxMemory() / 12);
 
     private static final Duration STALL = Duration.ofSeconds(15);
     private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
@@ -48,14 +47,11 @@ final class Deliveries {
         this.deadLetters = deadLetters;
     }
 
-    void send(ConsumerRecords<byte[], byte[]> polled, Offsets.Claim claim) {
+    void send(ConsumerRecords<byte[], byte[]> polled, long size, Offsets.Claim claim) {
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>(polled.count());
         polled.forEach(records::add);
         Shipment shipment = new Shipment();
         records.parallelStream().map(KafkaBinding::decode).toList().forEach(shipment::add);
-        long size = records.stream()
-                .mapToLong(record -> RECORD_OVERHEAD_BYTES + (long) record.serializedValueSize())
-                .sum();
         CompletableFuture<Shipment.Receipt> done = shipment.send(client)
                 .thenCompose(receipt ->
                         deadLetters.send(letters(receipt, records, claim)).thenApply(sent -> receipt));

@@ -55,6 +55,9 @@ public final class KafkaCommand implements Callable<Integer> {
             description = "Properties for Kafka's clients, such as TLS and SASL.")
     private @Nullable Path config;
 
+    @Option(names = "--backfill", description = "Bill events that are too late, and never counted, as adjustments.")
+    private boolean backfill;
+
     @Mixin
     private Connection cluster = new Connection();
 
@@ -67,7 +70,9 @@ public final class KafkaCommand implements Callable<Integer> {
                 topics, Objects.requireNonNullElse(deadLetterTopic, topics.get(0) + ".dead-letters"), properties());
         // Kafka's clients warn at every attempt to reconnect. The source says once what it waits for.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
-        SwitchyardClient client = Clients.connect(cluster, NEVER);
+        // It logs an error each time that PollLimit ends a poll. Its real failures are also thrown.
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.CompletedFetch", "off");
+        SwitchyardClient client = Clients.connect(cluster, NEVER, backfill);
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         try {
             Tally tally = KafkaSource.run(settings, client, stopOnSignal(exitCode));

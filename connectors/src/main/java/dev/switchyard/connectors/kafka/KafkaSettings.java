@@ -1,5 +1,7 @@
 package dev.switchyard.connectors.kafka;
 
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.jspecify.annotations.Nullable;
 import dev.switchyard.cli.Failure;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import java.util.Properties;
  * @param properties the operator's settings for Kafka's clients, {@code bootstrap.servers} among them
  */
 public record KafkaSettings(List<String> topics, String deadLetterTopic, Map<String, String> properties) {
+    private static final String RESET = "auto.offset.reset";
     /** Without these, an event could be lost, or an aborted one billed. */
     private static final Map<String, String> FIXED =
             Map.of("enable.auto.commit", "false", "isolation.level", "read_committed", "acks", "all");
@@ -29,14 +32,25 @@ public record KafkaSettings(List<String> topics, String deadLetterTopic, Map<Str
         });
     }
 
+    String group() {
+        return properties.getOrDefault("group.id", "switchyard");
+    }
+
+    /** Where a group starts in a topic that is new to it. Null for the oldest record. */
+    @Nullable
+    OffsetSpec start() {
+        return StartingOffsets.parse(properties.getOrDefault(RESET, "earliest"));
+    }
+
     Properties forConsumer() {
         Properties settings = over(Map.of(
-                "group.id", "switchyard",
-                "auto.offset.reset", "none", // The source resets by itself, to report records that retention took.
+                "group.id", group(),
                 "allow.auto.create.topics", "false",
                 "max.poll.records", "20000",
                 "max.partition.fetch.bytes", "" + (4 << 20),
+                "fetch.max.bytes", "" + (16 << 20),
                 "receive.buffer.bytes", "-1"));
+        settings.put(RESET, "none"); // The source resets by itself: any policy of the consumer's can skip records.
         if (!"consumer".equalsIgnoreCase(properties.get("group.protocol"))) {
             // A dead source's events grow late until its session ends. In the newer protocol the brokers decide.
             settings.putIfAbsent("session.timeout.ms", "10000");

@@ -1,5 +1,7 @@
 package dev.switchyard.connectors.kafka;
 
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.connectors.Outage;
@@ -37,12 +39,13 @@ public final class KafkaSource {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final Consumer<byte[], byte[]> consumer;
+    private final PollLimit limit = new PollLimit(Deliveries.MAX_BYTES / 4);
     private final Offsets offsets;
     private final Deliveries deliveries;
     private final Outage outage = new Outage("Kafka to commit offsets");
 
-    private KafkaSource(Consumer<byte[], byte[]> consumer, Deliveries deliveries) {
-        this.consumer = consumer;
+    private KafkaSource(KafkaSettings settings, Deliveries deliveries) {
+        consumer = new KafkaConsumer<>(settings.forConsumer(), limit.forKeys(), limit);
         this.deliveries = deliveries;
         offsets = new Offsets(consumer);
     }
@@ -54,9 +57,7 @@ public final class KafkaSource {
         try {
             Topics.prepare(settings);
             try (DeadLetters deadLetters = new DeadLetters(settings)) {
-                source = new KafkaSource(
-                        new KafkaConsumer<>(
-                                settings.forConsumer(), new ByteArrayDeserializer(), new ByteArrayDeserializer()),
+                source = new KafkaSource(settings,
                         new Deliveries(client, deadLetters));
                 return source.consume(settings.topics(), stop);
             }
@@ -97,24 +98,40 @@ public final class KafkaSource {
         } else {
             consumer.resume(consumer.paused());
         }
+        limit.startPoll();
         try {
             return consumer.poll(deliveries.isEmpty() ? IDLE_POLL : BUSY_POLL);
         } catch (NoOffsetForPartitionException e) {
             consumer.seekToBeginning(e.partitions());
         } catch (OffsetOutOfRangeException e) {
-            LOG.error(
-                    "Kafka no longer has the records at {}, so they were never counted. Going on from the oldest it has",
-                    e.offsetOutOfRangePartitions());
-            consumer.seekToBeginning(e.partitions());
+            e.offsetOutOfRangePartitions().forEach((partition, offset) -> reposition(partition, offset, e));
         }
         return ConsumerRecords.empty();
+    }
+
+    /** Where Kafka cannot say how much is the same, all is read again: the cluster drops what it has seen. */
+    private void reposition(TopicPartition partition, long offset, OffsetOutOfRangeException cause) {
+        OffsetAndMetadata divergence = cause instanceof LogTruncationException truncation
+                ? truncation.divergentOffsets().get(partition)
+                : null;
+        if (divergence != null) {
+            LOG.warn("Kafka truncated {} from offset {} to {}. Going on from there", partition, offset, divergence.offset());
+            consumer.seek(partition, divergence);
+        } else {
+            LOG.error(
+                    "Kafka no longer has offset {} of {}. Records that it deleted unread were never counted."
+                            + " Going on from the oldest that it has",
+                    offset,
+                    partition);
+            consumer.seekToBeginning(List.of(partition));
+        }
     }
 
     private void deliver(ConsumerRecords<byte[], byte[]> records) {
         Offsets.Claim claim = offsets.claim(records);
         offsets.commit(PATIENCE);
         if (!records.nextOffsets().isEmpty()) {
-            deliveries.send(records, claim);
+            deliveries.send(records, limit.bytes(), claim);
             outage.end();
         }
     }

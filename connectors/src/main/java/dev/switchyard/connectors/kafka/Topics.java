@@ -13,7 +13,7 @@ import org.apache.kafka.common.errors.TopicExistsException;
 final class Topics {
     private Topics() {}
 
-    /** Makes the dead-letter topic, with the brokers' defaults, if it is missing. */
+    /** Makes the dead-letter topic, with the brokers' defaults, if it is missing, and places a new group. */
     static void prepare(KafkaSettings settings) throws InterruptedException {
         try (Admin admin = Admin.create(settings.forAdmin())) {
             Set<String> existing = list(admin, settings);
@@ -25,6 +25,7 @@ final class Topics {
             if (!existing.contains(settings.deadLetterTopic())) {
                 create(admin, settings.deadLetterTopic());
             }
+            new StartingOffsets(admin, settings).commitForNewTopics();
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.switchyard.system.connect;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.cli.local.Ports;
@@ -24,7 +27,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** One real Kafka broker, in a process of its own. */
-record Broker(String address, Admin admin) {
+record Broker(String address, Admin admin, Path dir, Process process) {
     static Broker start(Children children, Path dir) throws Exception {
         int port = Ports.freeRange(2);
         Path config = Files.writeString(
@@ -35,6 +38,8 @@ record Broker(String address, Admin admin) {
                 controller.listener.names=CONTROLLER
                 controller.quorum.voters=1@127.0.0.1:%2$s
                 log.dirs=%s
+                broker.session.timeout.ms=3000
+                broker.heartbeat.interval.ms=500
                 auto.create.topics.enable=false
                 group.initial.rebalance.delay.ms=0
                 group.min.session.timeout.ms=1000
@@ -47,9 +52,22 @@ record Broker(String address, Admin admin) {
         Process format =
                 children.java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "-c", config);
         assertThat(format.waitFor()).isZero();
-        children.java("kafka.Kafka", config);
         String address = "127.0.0.1:" + port;
-        return new Broker(address, Admin.create(Map.of("bootstrap.servers", address)));
+        return new Broker(address, Admin.create(Map.of("bootstrap.servers", address)), dir, children.java("kafka.Kafka", config));
+    }
+
+    /** The file that holds a small topic's first partition. */
+    Path segment(String topic) {
+        return dir.resolve("kafka").resolve(topic + "-0").resolve("0".repeat(20) + ".log");
+    }
+
+    /** Kills the broker, and starts it without the end of a topic's first partition, as after a power cut. */
+    Broker restartWithout(Children children, String topic, long fromByte) throws IOException {
+        Children.kill(process);
+        try (FileChannel file = FileChannel.open(segment(topic), StandardOpenOption.WRITE)) {
+            file.truncate(fromByte);
+        }
+        return new Broker(address, admin, dir, children.java("kafka.Kafka", dir.resolve("broker.properties")));
     }
 
     void createTopic(String name, int partitions, Map<String, String> config) {

@@ -1,0 +1,59 @@
+package dev.switchyard.connectors.kafka;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.errors.SerializationException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a poll at a number of bytes. Kafka's own limits count records, or compressed bytes, which can grow a thousandfold.
+ * When a deserializer throws, the consumer returns the records before that one, and offers it again at the next poll.
+ * For the poll loop's thread.
+ */
+final class PollLimit extends ByteArrayDeserializer {
+    /** About what a record, or a header, holds on the heap beside its bytes. */
+    private static final int OVERHEAD_BYTES = 200;
+
+    private final long maxBytes;
+    private long bytes;
+    private int keyBytes;
+
+    PollLimit(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** The deserializer for keys. They count, but a poll ends only between records. */
+    ByteArrayDeserializer forKeys() {
+        return new ByteArrayDeserializer() {
+            @Override
+            public byte @Nullable [] deserialize(String topic, byte @Nullable [] key) {
+                keyBytes = key == null ? 0 : key.length;
+                return key;
+            }
+        };
+    }
+
+    void startPoll() {
+        bytes = 0;
+    }
+
+    /** What the records of this poll hold. */
+    long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public byte @Nullable [] deserialize(String topic, Headers headers, @Nullable ByteBuffer value) {
+        if (bytes >= maxBytes) {
+            throw new SerializationException("this poll is full");
+        }
+        bytes += OVERHEAD_BYTES + keyBytes + (value == null ? 0 : value.remaining());
+        keyBytes = 0;
+        for (Header header : headers) {
+            bytes += OVERHEAD_BYTES + (header.value() == null ? 0 : header.value().length);
+        }
+        return super.deserialize(topic, headers, value);
+    }
+}
