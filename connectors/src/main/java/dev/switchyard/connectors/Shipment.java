@@ -60,7 +60,7 @@ public final class Shipment {
             }
             Verdict verdict = result.verdict(sent);
             if (!verdict.isCounted()) {
-                setbacks.add(new Setback(index, verdict, detail(result, sent), result.wasInDoubt(sent)));
+                setbacks.add(new Setback(index, verdict, detail(result, sent), result.mayHaveCounted(sent)));
             }
             sent++;
         }
@@ -72,7 +72,8 @@ public final class Shipment {
 
     private static String detail(BatchResult result, int event) {
         return switch (result.verdict(event)) {
-            case TOO_LATE -> "its time is further back than the cluster's lateness allows";
+            case TOO_LATE -> "its time is further back than the cluster's lateness allows"
+ + (result.mayHaveCounted(event) ? ", and it may have counted before" : "");
             case TOO_EARLY -> "its time is further ahead than the cluster's max-future allows";
             default -> Objects.requireNonNullElse(result.problem(event), "the cluster gave no reason");
         };

@@ -24,9 +24,6 @@ public record WindowText(Window window, WindowState state, List<String> lines) {
             lines.clear();
             return row -> lines.add(format.apply(row));
         });
-        if (!state.isFinal()) {
-            throw Failure.unknown("window " + window + " was final, but now reads as pending");
-        }
         return new WindowText(window, state, lines);
     }
 
@@ -35,6 +32,14 @@ public record WindowText(Window window, WindowState state, List<String> lines) {
     }
 
     public Instant asOf() {
+        return asOf(window, state);
+    }
+
+    /** Of a window that is known to be final. */
+    public static Instant asOf(Window window, WindowState state) {
+        if (!state.isFinal()) {
+            throw Failure.unknown("window " + window + " was final, but now reads as pending");
+        }
         return Objects.requireNonNull(state.asOf());
     }
 }

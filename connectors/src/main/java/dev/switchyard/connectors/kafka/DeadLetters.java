@@ -26,7 +26,7 @@ final class DeadLetters implements AutoCloseable {
     /** The producer blocks when its buffer is full, which neither the poll loop nor a client's callback may. */
     private final ExecutorService thread = Executors.newSingleThreadExecutor();
 
-    record Letter(ConsumerRecord<byte[], byte[]> record, Setback setback, boolean mayHaveCounted) {}
+    record Letter(ConsumerRecord<byte[], byte[]> record, Setback setback) {}
 
     DeadLetters(KafkaSettings settings) {
         topic = settings.deadLetterTopic();
@@ -76,7 +76,7 @@ final class DeadLetters implements AutoCloseable {
                 record.headers().add(PREFIX + name, value.toString().getBytes(UTF_8));
         add.accept("reason", letter.setback().reason());
         add.accept("detail", letter.setback().detail());
-        add.accept("may_have_counted", letter.mayHaveCounted());
+        add.accept("may_have_counted", letter.setback().mayHaveCounted());
         add.accept("topic", letter.record().topic());
         add.accept("partition", letter.record().partition());
         add.accept("offset", letter.record().offset());

@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The records on their way to the cluster, oldest first. A record is settled once it is accepted, is a duplicate, or
+ * The records on their way to the cluster, oldest first. A record is settled once it counts, or
  * has an acknowledged dead letter. For the poll loop's thread.
  */
 final class Deliveries {
@@ -40,22 +40,25 @@ final class Deliveries {
     private Tally tally = Tally.NONE;
     private long nextWarningNs = System.nanoTime();
 
-    private record Delivery(Offsets.Claim claim, long bytes, long sentNs, CompletableFuture<Shipment.Receipt> done) {}
+    private record Delivery(Runnable onSettled, long bytes, long sentNs, CompletableFuture<Shipment.Receipt> done) {}
 
     Deliveries(SwitchyardClient client, DeadLetters deadLetters) {
         this.client = client;
         this.deadLetters = deadLetters;
     }
 
-    void send(ConsumerRecords<byte[], byte[]> polled, long size, Offsets.Claim claim) {
+    void send(ConsumerRecords<byte[], byte[]> polled, Runnable onSettled) {
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>(polled.count());
         polled.forEach(records::add);
         Shipment shipment = new Shipment();
         records.parallelStream().map(KafkaBinding::decode).toList().forEach(shipment::add);
+        long size = records.stream()
+                .mapToLong(record -> PollLimit.sizeOf(record.headers(), (long) record.serializedKeySize() + record.serializedValueSize()))
+                .sum();
         CompletableFuture<Shipment.Receipt> done = shipment.send(client)
                 .thenCompose(receipt ->
-                        deadLetters.send(letters(receipt, records, claim)).thenApply(sent -> receipt));
-        inFlight.add(new Delivery(claim, size, System.nanoTime(), done));
+                        deadLetters.send(letters(receipt, records)).thenApply(sent -> receipt));
+        inFlight.add(new Delivery(onSettled, size, System.nanoTime(), done));
         bytes += size;
     }
 
@@ -65,7 +68,7 @@ final class Deliveries {
         while (!inFlight.isEmpty() && finishes(inFlight.element(), deadlineNs)) {
             Shipment.Receipt receipt = inFlight.element().done().join();
             Delivery oldest = inFlight.remove();
-            oldest.claim().settle();
+            oldest.onSettled().run();
             bytes -= oldest.bytes();
             tally = tally.plus(receipt.tally());
             warnOfRefusals(receipt);
@@ -99,17 +102,13 @@ final class Deliveries {
     }
 
     private static List<DeadLetters.Letter> letters(
-            Shipment.Receipt receipt, List<ConsumerRecord<byte[], byte[]>> records, Offsets.Claim claim) {
+            Shipment.Receipt receipt, List<ConsumerRecord<byte[], byte[]>> records) {
         List<DeadLetters.Letter> letters = new ArrayList<>();
         for (Setback setback : receipt.setbacks()) {
             if (setback.verdict() == Verdict.UNKNOWN) {
                 throw Failure.unknown("the cluster gives no verdicts: " + setback.detail());
             }
-            ConsumerRecord<byte[], byte[]> record = records.get(setback.index());
-            // Only an event too old to be remembered can be refused after it has counted.
-            boolean mayHaveCounted =
-                    setback.verdict() == Verdict.TOO_LATE && (setback.inDoubt() || claim.mayHaveBeenSentBefore(record));
-            letters.add(new DeadLetters.Letter(record, setback, mayHaveCounted));
+            letters.add(new DeadLetters.Letter(records.get(setback.index()), setback));
         }
         return letters;
     }

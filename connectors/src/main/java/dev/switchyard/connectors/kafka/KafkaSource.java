@@ -78,9 +78,10 @@ public final class KafkaSource {
             consumer.subscribe(topics, new Handover());
             while (!stop.getAsBoolean()) {
                 deliveries.settle(Duration.ZERO);
+                commit();
                 ConsumerRecords<byte[], byte[]> records = poll();
-                if (!tryTo(() -> deliver(records))) {
-                    offsets.rewind(records);
+                if (!records.nextOffsets().isEmpty()) {
+                    deliveries.send(records, offsets.track(records));
                 }
             }
             finishInFlight();
@@ -127,31 +128,21 @@ public final class KafkaSource {
         }
     }
 
-    private void deliver(ConsumerRecords<byte[], byte[]> records) {
-        Offsets.Claim claim = offsets.claim(records);
-        offsets.commit(PATIENCE);
-        if (!records.nextOffsets().isEmpty()) {
-            deliveries.send(records, limit.bytes(), claim);
-            outage.end();
-        }
-    }
-
     private void finishInFlight() {
         deliveries.settle(PATIENCE);
-        tryTo(() -> offsets.commit(PATIENCE));
+        commit();
     }
 
-    /** False if the group is rebalancing or its coordinator is away. */
-    private boolean tryTo(Runnable commit) {
+    /** While the group is rebalancing or its coordinator is away, the offsets wait for the next try. */
+    private void commit() {
         try {
-            commit.run();
-            return true;
+            offsets.commit(PATIENCE);
+            outage.end();
         } catch (RebalanceInProgressException | CommitFailedException e) {
             LOG.debug("Not committed during a rebalance", e);
         } catch (RetriableException e) {
             outage.note(e.getMessage());
         }
-        return false;
     }
 
     private final class Handover implements ConsumerRebalanceListener {

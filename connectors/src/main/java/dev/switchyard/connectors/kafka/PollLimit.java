@@ -18,7 +18,7 @@ final class PollLimit extends ByteArrayDeserializer {
 
     private final long maxBytes;
     private long bytes;
-    private int keyBytes;
+    private long keyBytes;
 
     PollLimit(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -29,7 +29,7 @@ final class PollLimit extends ByteArrayDeserializer {
         return new ByteArrayDeserializer() {
             @Override
             public byte @Nullable [] deserialize(String topic, byte @Nullable [] key) {
-                keyBytes = key == null ? 0 : key.length;
+                keyBytes += key == null ? 0 : key.length;
                 return key;
             }
         };
@@ -37,11 +37,16 @@ final class PollLimit extends ByteArrayDeserializer {
 
     void startPoll() {
         bytes = 0;
+        keyBytes = 0;
     }
 
-    /** What the records of this poll hold. */
-    long bytes() {
-        return bytes;
+    /** What a record holds on the heap. */
+    static long sizeOf(Headers headers, long keyAndValueBytes) {
+        long size = OVERHEAD_BYTES + keyAndValueBytes;
+        for (Header header : headers) {
+            size += OVERHEAD_BYTES + (header.value() == null ? 0 : header.value().length);
+        }
+        return size;
     }
 
     @Override
@@ -49,11 +54,8 @@ final class PollLimit extends ByteArrayDeserializer {
         if (bytes >= maxBytes) {
             throw new SerializationException("this poll is full");
         }
-        bytes += OVERHEAD_BYTES + keyBytes + (value == null ? 0 : value.remaining());
+        bytes += sizeOf(headers, keyBytes + (value == null ? 0 : value.remaining()));
         keyBytes = 0;
-        for (Header header : headers) {
-            bytes += OVERHEAD_BYTES + (header.value() == null ? 0 : header.value().length);
-        }
         return super.deserialize(topic, headers, value);
     }
 }

@@ -1,5 +1,7 @@
 package dev.switchyard.connectors.postgres;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Text;
@@ -9,7 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "postgres", description = "Copy final windows and their amendments to PostgreSQL tables.")
+@Command(name = "postgres", description = "Copy final windows, amendments and adjustments to PostgreSQL tables.")
 public final class PostgresCommand implements Callable<Integer> {
     @Option(
             names = "--database",
@@ -27,6 +29,12 @@ public final class PostgresCommand implements Callable<Integer> {
             description = "The pause once caught up; each pass reads every changed window whole. Default: 5s.")
     private Duration interval = Duration.ofSeconds(5);
 
+    @Option(
+            names = "--window",
+            paramLabel = "SIZE[=KEEP]",
+            description = "Copy only these sizes, and delete windows older than KEEP, as in 1m=7d,1h. The schema remembers it.")
+    private List<String> windows = new ArrayList<>();
+
     @Option(names = "--once", description = "Stop once caught up.")
     private boolean once;
 
@@ -38,10 +46,11 @@ public final class PostgresCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        DatabaseUrl url = new DatabaseUrl(database, System.getenv("PGPASSWORD"));
-        PostgresSink.Summary summary = new PostgresSink(cluster.api(), url, schema).run(!once, interval);
+        DatabaseUrl url = new DatabaseUrl(database, System.getenv());
+        Selection chosen = windows.isEmpty() ? null : Selection.parse(String.join(",", windows));
+        PostgresSink.Summary summary = new PostgresSink(cluster.api(), url, schema, chosen).run(!once, interval);
         return out.result(
                 summary,
-                "Stored " + Text.count(summary.changes(), "change") + ", up to position " + summary.position() + ".");
+                "Stored " + Text.count(summary.changes(), "change") + ", up to position " + summary.position() + ", and " + Text.count(summary.adjustments(), "adjustment") + ".");
     }
 }

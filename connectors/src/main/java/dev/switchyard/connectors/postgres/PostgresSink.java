@@ -1,105 +1,126 @@
 package dev.switchyard.connectors.postgres;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.client.api.ApiException;
-import dev.switchyard.client.api.Changes;
 import dev.switchyard.client.api.ClusterApi;
-import dev.switchyard.connectors.Feed;
+import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Outage;
-import dev.switchyard.connectors.WindowText;
-import dev.switchyard.protocol.Window;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.sql.Connection;
-import java.sql.SQLException;
+import dev.switchyard.core.backup.BackupRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a copy of the cluster's final windows in PostgreSQL. */
-public final class PostgresSink {
+/** Keeps a copy of the cluster's final windows and adjustments in PostgreSQL. */
+final class PostgresSink {
     private static final Logger LOG = LoggerFactory.getLogger(PostgresSink.class);
+    private static final int CONNECTIONS = 4;
     private static final Duration RETRY = Duration.ofSeconds(1);
-    private static final int GONE = 410;
-    /** SQLSTATEs that pass: a lost connection, a standby, a deadlock, a lack of resources, a lock, a shutdown. */
-    private static final List<String> PASSING = List.of("08", "25006", "40", "53", "55", "57");
+    /** Short, since adjustments wait meanwhile. */
+    private static final Duration LONG_POLL = Duration.ofSeconds(1);
+
+    private static final int AWAITS_RESTORE = 409;
+    /** SQLSTATEs that come from sharing the tables: a lock that took too long, a deadlock, this sink's own freeze. */
+    private static final List<String> CONTENDED = List.of("55P03", "40", "25P03");
+    /** SQLSTATEs of an outage: a lost connection, a standby, a lack of resources, a busy object, a shutdown. */
+    private static final List<String> PASSING = List.of("08", "25006", "53", "55", "57");
 
     private final ClusterApi api;
     private final DatabaseUrl database;
-    private final String schema;
-    private final Outage outage = new Outage("PostgreSQL");
+    private final String schemaName;
+    private final Outage databaseOutage = new Outage("PostgreSQL");
+    private final Outage clusterOutage = new Outage("the cluster");
+    private @Nullable Selection chosen;
+    private boolean started;
     private long changes;
+    private long adjustments;
 
-    public record Summary(long changes, long position) {}
+    record Summary(long changes, long adjustments, long position) {}
 
-    public PostgresSink(ClusterApi api, DatabaseUrl database, String schema) {
+    /** @param chosen null keeps the schema's own selection */
+    PostgresSink(ClusterApi api, DatabaseUrl database, String schemaName, @Nullable Selection chosen) {
         this.api = api;
         this.database = database;
-        this.schema = schema;
+        this.schemaName = schemaName;
+        this.chosen = chosen;
     }
 
-    /** With {@code follow} it never returns, and once it has connected it waits out outages of either side. */
-    public Summary run(boolean follow, Duration interval) throws InterruptedException {
-        String cluster =
-                api.get("/v1/status", JsonNode.class).required("cluster_id").asText();
-        Feed feed = new Feed(api, follow, interval);
-        boolean started = false;
+    /** With {@code follow} it never returns, and once it has started it waits out outages of either side. */
+    Summary run(boolean follow, Duration interval) throws InterruptedException {
         while (true) {
-            try (Connection connection = database.connect()) {
-                Tables tables = new Tables(connection, schema, cluster);
-                long from = tables.position();
-                if (follow && !started) {
-                    LOG.info("Copying windows to schema {}, after position {}", schema, from);
+            try {
+                Summary summary = connectAndCopy(follow, interval);
+                if (summary != null) {
+                    return summary;
                 }
-                started = true;
-                long position = feed.read(from, change -> store(tables, change));
-                return new Summary(changes, position);
-            } catch (SQLException | IOException | UncheckedIOException e) {
-                SQLException cause = sqlCause(e);
-                String message =
-                        "PostgreSQL: " + Objects.requireNonNullElse(cause, e).getMessage();
-                if (!started) {
-                    throw Failure.refused(message);
+            } catch (Sql.Failed e) {
+                if (!isAmong(e, CONTENDED) && !(follow && started && isAmong(e, PASSING))) {
+                    String message = "PostgreSQL: " + e.getMessage();
+                    throw started ? Failure.unknown(message) : Failure.refused(message);
                 }
-                if (!follow || (cause != null && PASSING.stream().noneMatch(("" + cause.getSQLState())::startsWith))) {
-                    throw Failure.unknown(message);
+                databaseOutage.note(e.getMessage());
+            } catch (ApiException e) {
+                if (!follow || !((started && e.isTransient()) || e.status() == AWAITS_RESTORE)) {
+                    throw e;
                 }
-                outage.note(Objects.requireNonNullElse(cause, e).getMessage());
-                Thread.sleep(RETRY.toMillis());
+                clusterOutage.note(e.getMessage());
             }
+            Thread.sleep(RETRY.toMillis());
         }
     }
 
-    private void store(Tables tables, Changes.Change change) {
+    /** Null if another cluster has come to answer at the address. */
+    private @Nullable Summary connectAndCopy(boolean follow, Duration interval) throws InterruptedException {
+        ClusterFacts first = ClusterFacts.of(api);
+        List<Sql> connections = new ArrayList<>();
+        ExecutorService threads = Executors.newFixedThreadPool(CONNECTIONS);
         try {
-            tables.store(change.position(), read(change.window()));
-        } catch (SQLException | IOException e) {
-            throw new UncheckedIOException(new IOException(e));
-        }
-        changes++;
-        outage.end();
-    }
-
-    private @Nullable WindowText read(Window window) {
-        try {
-            return WindowText.read(api, window, Tables::line);
-        } catch (ApiException e) {
-            if (e.status() != GONE) {
-                throw e;
+            while (connections.size() < CONNECTIONS) {
+                connections.add(Sql.open(database, schemaName));
             }
-            LOG.error("Window {} is missing or out of date in PostgreSQL: the cluster no longer keeps it", window);
+            Schema schema = open(connections.get(0), first, follow);
+            Copier copier = new Copier(api, schema, connections, threads);
+            for (ClusterFacts now = first; now.clusterId().equals(first.clusterId()); now = ClusterFacts.of(api)) {
+                changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
+                adjustments += copier.copyAdjustments(now.logTime());
+                schema.prune(now.logTime());
+                databaseOutage.end();
+                clusterOutage.end();
+                if (!follow) {
+                    return new Summary(changes, adjustments, schema.position(Schema.Position.WINDOWS));
+                }
+                Thread.sleep(interval.toMillis());
+            }
             return null;
+        } finally {
+            threads.shutdownNow();
+            connections.forEach(Sql::close);
         }
     }
 
-    private static @Nullable SQLException sqlCause(@Nullable Throwable error) {
-        if (error == null) {
-            return null;
+    private Schema open(Sql sql, ClusterFacts cluster, boolean follow) {
+        if (chosen != null) {
+            chosen.requireAmong(cluster.settings().windowsS());
         }
-        return error instanceof SQLException sql ? sql : sqlCause(error.getCause());
+        Schema schema = new Schema(sql, cluster.clusterId(), chosen, this::wasRestoredFrom);
+        chosen = null; // On connecting again, it must not undo the choice of a sink that started later.
+        if (follow && !started) {
+            LOG.info("Copying to schema {}, after position {}", schemaName, schema.position(Schema.Position.WINDOWS));
+        }
+        started = true;
+        return schema;
+    }
+
+    private boolean wasRestoredFrom(String cluster) {
+        return api.get("/v1/backup", BackupRecord.Start.class).history().eras().stream()
+                .anyMatch(era -> cluster.equals(era.clusterId()));
+    }
+
+    private static boolean isAmong(Sql.Failed failure, List<String> states) {
+        return states.stream().anyMatch(failure.state()::startsWith);
     }
 }

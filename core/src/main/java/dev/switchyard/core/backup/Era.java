@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param timeS the ledger's log time
  * @param committedS by version, the tick through which it had committed in every partition
  * @param completeFromS windows that start earlier may lack events that were lost with the cluster before this one
+ * @param clusterId of an earlier cluster, unless an old release restored it; null for a backup's own
  */
-public record Era(long timeS, Routing routing, Map<String, Long> committedS, long completeFromS) {
+public record Era(long timeS, Routing routing, Map<String, Long> committedS, long completeFromS, @Nullable String clusterId) {
     public Era {
         if (routing.epochs().isEmpty()
                 || !routing.epochs().stream()
@@ -24,6 +25,14 @@ public record Era(long timeS, Routing routing, Map<String, Long> committedS, lon
                                 committedS.keySet().containsAll(epoch.owners().keySet()))) {
             throw new IllegalArgumentException("an era needs an epoch, and the progress of every owner");
         }
+    }
+
+    public Era(long timeS, Routing routing, Map<String, Long> committedS, long completeFromS) {
+        this(timeS, routing, committedS, completeFromS, null);
+    }
+
+    public Era of(String cluster) {
+        return new Era(timeS, routing, committedS, completeFromS, cluster);
     }
 
     public boolean hadSealed(Window window, Settings settings) {

@@ -1,5 +1,7 @@
 package dev.switchyard.system.connect;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.system.TestCluster;
@@ -14,6 +16,10 @@ final class Events {
     static String json(String tenant, String meter, Object id, Instant time, Object value) {
         return "{\"specversion\":\"1.0\",\"id\":\"%s\",\"source\":\"test\",\"subject\":%s,\"type\":%s,\"time\":\"%s\",\"data\":{\"value\":%s}}"
                 .formatted(id, Json.MAPPER.valueToTree(tenant), Json.MAPPER.valueToTree(meter), time, value);
+    }
+
+    static void send(TestCluster cluster, String... events) throws IOException {
+        cluster.done("send", Files.write(cluster.dir().resolve("events.jsonl"), List.of(events)));
     }
 
     static Window window(Instant time) {

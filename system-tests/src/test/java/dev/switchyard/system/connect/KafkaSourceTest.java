@@ -131,7 +131,7 @@ class KafkaSourceTest {
     }
 
     @Test
-    void noOffsetIsCommittedWithoutVerdictsAndTheSuccessorKnowsWhatMayHaveCounted() throws Exception {
+    void noOffsetIsCommittedWithoutVerdictsAndTheSuccessorsLettersAreCertain() throws Exception {
         broker.createTopic("doubt", 1, Map.of());
         produce(record("doubt", Events.json("doubt", "calls", 0, time, 1)));
         Process first = source("doubt");
@@ -141,9 +141,7 @@ class KafkaSourceTest {
         try {
             produce(record("doubt", Events.json("doubt", "calls", 1, time, 10)));
             produce(record("doubt", Events.json("doubt", "calls", 2, time.minusSeconds(3600), 100)));
-            TestCluster.await(
-                    "both are claimed",
-                    () -> broker.committed("doubt").iterator().next().metadata().endsWith("claimed=3"));
+            TestCluster.await("it waits for their verdicts", () -> CHILDREN.output(first).contains("Waiting for verdicts"));
             Children.kill(first);
             assertThat(broker.settled("doubt")).isEqualTo(1);
         } finally {
@@ -158,7 +156,7 @@ class KafkaSourceTest {
         assertThat(Events.totals(CLUSTER, "doubt", time)).containsExactly("calls 2 11");
         assertThat(broker.read("doubt.dead-letters"))
                 .map(letter -> headers(letter, "offset", "reason", "may_have_counted"))
-                .containsExactly("2 too_late true", "3 too_late false");
+                .containsExactly("2 too_late false", "3 too_late false");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.switchyard.system.connect;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -31,11 +32,16 @@ final class Postgres implements AutoCloseable {
     private final Path dir = Files.createTempDirectory("switchyard-postgres-");
     private final Path data = dir.resolve("data");
     private final int port = Ports.freeRange(1);
-    private final String password = UUID.randomUUID().toString();
+    private final String password;
+
+    private Postgres(Children children, String password) throws IOException {
+        this.children = children;
+        this.password = password;
+        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    }
 
     Postgres(Children children) throws Exception {
-        this.children = children;
-        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+        this(children, UUID.randomUUID().toString());
         Path secret = Files.writeString(dir.resolve("password"), password);
         run(
                 "initdb",
@@ -51,22 +57,38 @@ final class Postgres implements AutoCloseable {
         start();
     }
 
+    /** Starts a read-only replica of this server. */
+    Postgres standby() throws Exception {
+        Postgres standby = new Postgres(children, password);
+        standby.run("pg_basebackup", "-d", url(), "-R", "--no-sync", "--checkpoint=fast");
+        standby.start();
+        return standby;
+    }
+
+    String address() {
+        return "127.0.0.1:" + port;
+    }
+
     String url() {
-        return "postgresql://billing:" + password + "@127.0.0.1:" + port + "/postgres";
+        return "postgresql://billing:" + password + "@" + address() + "/postgres";
     }
 
     void start() throws Exception {
-        run("pg_ctl", "start", "-l", data + "/log", "-o", "-h 127.0.0.1 -p " + port + " -k ''");
+        run("pg_ctl", "start", "-l", data + "/log", "-o", "-h 127.0.0.1 -p " + port + " -k '' -c wal_level=logical");
     }
 
     void crash() throws IOException {
         run("pg_ctl", "stop", "-m", "immediate");
     }
 
+    Connection connect() throws SQLException {
+        return new DatabaseUrl(url(), Map.of()).connect();
+    }
+
     /** The first column; empty if the statement gives none, or names a table that is not there yet. */
     List<String> sql(String sql) {
         List<String> column = new ArrayList<>();
-        try (Connection connection = new DatabaseUrl(url(), null).connect();
+        try (Connection connection = connect();
                 Statement statement = connection.createStatement()) {
             ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;
             while (rows != null && rows.next()) {

@@ -1,0 +1,106 @@
+package dev.switchyard.connectors.postgres;
+
+import dev.switchyard.client.api.Adjustments.Adjustment;
+import dev.switchyard.client.api.Changes.Change;
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.connectors.Line;
+import dev.switchyard.protocol.Durations;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+
+/** Brings one schema up to date, over connections that its caller opens and closes. */
+final class Copier {
+    private static final int CHANGES_A_PAGE = 500;
+    private static final int ADJUSTMENTS_A_PAGE = 10_000;
+
+    private final ClusterApi api;
+    private final Schema schema;
+    private final Sql sql;
+    private final Staging adjustments;
+    private final List<WindowWriter> writers = new ArrayList<>();
+    private final Executor threads;
+
+    /** @param connections the schema's own comes first */
+    Copier(ClusterApi api, Schema schema, List<Sql> connections, Executor threads) {
+        this.api = api;
+        this.schema = schema;
+        this.threads = threads;
+        sql = connections.get(0);
+        adjustments = new Staging(sql, "adjustments", "position, window_s, window_start, reason, version, at");
+        connections.forEach(connection -> writers.add(new WindowWriter(api, connection)));
+    }
+
+    /** Stores every change made before this call, and returns how many were wanted. */
+    long copyWindows(Instant logTime, Duration wait) {
+        long stored = 0;
+        List<Change> page;
+        do {
+            page = api.changes(schema.position(Schema.Position.WINDOWS), CHANGES_A_PAGE, wait).changes();
+            List<Change> wanted = page.stream()
+                    .filter(change -> schema.selection().wants(change.window().sizeS(), change.start(), logTime))
+                    .toList();
+            storeSideBySide(wanted);
+            stored += wanted.size();
+            if (!page.isEmpty()) {
+                schema.advance(Schema.Position.WINDOWS, page.get(page.size() - 1).position());
+            }
+        } while (page.size() == CHANGES_A_PAGE);
+        return stored;
+    }
+
+    /** Stores every adjustment made before this call, and returns how many were new. */
+    long copyAdjustments(Instant logTime) {
+        long stored = 0;
+        while (true) {
+            long after = schema.position(Schema.Position.ADJUSTMENTS);
+            List<Adjustment> page = api.adjustments(after, null, ADJUSTMENTS_A_PAGE, Duration.ZERO).adjustments();
+            if (page.isEmpty()) {
+                return stored;
+            }
+            page.forEach(adjustment -> stage(adjustment, logTime));
+            adjustments.finish();
+            stored += sql.update("INSERT INTO adjustments (position, window_s, window_start, reason, version, at, "
+                    + Staging.LINE_COLUMNS + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING");
+            schema.advance(Schema.Position.ADJUSTMENTS, page.get(page.size() - 1).position());
+        }
+    }
+
+    private void stage(Adjustment adjustment, Instant logTime) {
+        long sizeS = Durations.parseSeconds(adjustment.window());
+        if (schema.selection().wants(sizeS, adjustment.start(), logTime)) {
+            String cells = adjustment.position() + "," + sizeS + "," + adjustment.start() + ","
+                    + Staging.cell(adjustment.reason()) + "," + Staging.cell(adjustment.version()) + ","
+                    + adjustment.at();
+            adjustments.add(cells, Line.of(adjustment));
+        }
+    }
+
+    private void storeSideBySide(List<Change> changes) {
+        Queue<Change> left = new ConcurrentLinkedQueue<>(changes);
+        try {
+            CompletableFuture.allOf(writers.stream()
+                            .map(writer -> CompletableFuture.runAsync(() -> drain(left, writer), threads))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static void drain(Queue<Change> left, WindowWriter writer) {
+        try {
+            for (Change change = left.poll(); change != null; change = left.poll()) {
+                writer.store(change);
+            }
+        } finally {
+            left.clear(); // After a failure the others need not go on.
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package dev.switchyard.connectors.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.switchyard.cli.Failure;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sink's tables, and its place in the cluster's two feeds. A position moves only after all before it is stored, and
+ * storing anything twice changes nothing.
+ */
+final class Schema {
+    private static final int FORMAT = 2;
+    /** Key of the advisory lock under which sinks that start together make the tables once. */
+    private static final long SETUP_LOCK = 0x5377697463687961L;
+
+    private final Sql sql;
+    private final String cluster;
+    private final Selection selection;
+
+    /** Each with its column in the table {@code feed}. */
+    enum Position {
+        WINDOWS("position"),
+        ADJUSTMENTS("adjustment_position");
+
+        private final String column;
+
+        Position(String column) {
+            this.column = column;
+        }
+    }
+
+    /**
+     * Makes or upgrades the tables. Refuses those of a later format or of an unrelated cluster.
+     *
+     * @param chosen null keeps the schema's own selection
+     * @param restoredFrom whether this cluster has taken over the history of the one with that id
+     */
+    Schema(Sql sql, String cluster, @Nullable Selection chosen, Predicate<String> restoredFrom) {
+        this.sql = sql;
+        this.cluster = cluster;
+        createOrUpgrade();
+        String owner = feed("cluster");
+        if (!owner.equals(cluster) && !restoredFrom.test(owner)) {
+            throw Failure.refused("schema " + sql.quotedSchema() + " holds another cluster's totals, and this one was not"
+                    + " restored from it: choose another --schema");
+        }
+        sql.update("UPDATE feed SET cluster = ? WHERE cluster = ?", cluster, owner);
+        selection = chosen == null ? Selection.parse(feed("windows")) : chosen;
+        // What the last selection passed over may be wanted now.
+        sql.update(
+                "UPDATE feed SET windows = ?, position = 0, adjustment_position = 0 WHERE windows <> ?",
+                selection.toString(),
+                selection.toString());
+        sql.commit();
+    }
+
+    Selection selection() {
+        return selection;
+    }
+
+    long position(Position which) {
+        return Long.parseLong(feed(which.column));
+    }
+
+    /** Commits. */
+    void advance(Position which, long position) {
+        String update = "UPDATE feed SET %1$s = greatest(%1$s, ?) WHERE cluster = ? AND windows = ?";
+        if (sql.update(update.formatted(which.column), position, cluster, selection.toString()) == 0) {
+            throw taken();
+        }
+        sql.commit();
+    }
+
+    /** Deletes a window at a time, so that no transaction is long. */
+    void prune(Instant logTime) {
+        for (long sizeS : selection.keptS().keySet()) {
+            Instant first = selection.firstKept(sizeS, logTime);
+            while (first != null && pruneOldest(sizeS, first)) {
+                sql.commit();
+            }
+        }
+        sql.commit();
+    }
+
+    private boolean pruneOldest(long sizeS, Instant firstKept) {
+        // The lock makes a sink that chooses to keep more wait, and then copy this window again.
+        if (sql.query("SELECT 1 FROM feed WHERE windows = ? FOR SHARE", selection.toString()).isEmpty()) {
+            throw taken();
+        }
+        String oldest = sql.query("""
+                        SELECT extract(epoch FROM least(
+                            (SELECT min(window_start) FROM windows WHERE window_s = ?),
+                            (SELECT min(window_start) FROM adjustments WHERE window_s = ?), ?))::bigint""",
+                        sizeS, sizeS, firstKept)
+                .get(0);
+        long startS = Long.parseLong(oldest);
+        if (startS >= firstKept.getEpochSecond()) {
+            return false;
+        }
+        for (String table : new String[] {"windows", "totals", "adjustments"}) {
+            sql.update(
+                    "DELETE FROM " + table + " WHERE window_s = ? AND window_start = ?",
+                    sizeS,
+                    Instant.ofEpochSecond(startS));
+        }
+        return true;
+    }
+
+    private Failure taken() {
+        return Failure.refused("a sink with another --window or cluster has taken over schema " + sql.quotedSchema());
+    }
+
+    private String feed(String column) {
+        String value = sql.query("SELECT " + column + " FROM feed").get(0);
+        sql.commit();
+        return value;
+    }
+
+    private void createOrUpgrade() {
+        sql.query("SELECT pg_advisory_xact_lock(?)", SETUP_LOCK);
+        // IF NOT EXISTS would need the right to create, even when there is nothing to do.
+        if (sql.query("SELECT 1 WHERE to_regnamespace(?) IS NOT NULL", sql.quotedSchema()).isEmpty()) {
+            sql.update("CREATE SCHEMA " + sql.quotedSchema());
+        }
+        if (sql.query("SELECT 1 WHERE to_regclass('feed') IS NOT NULL").isEmpty()) {
+            sql.update(script(1));
+            sql.update("INSERT INTO feed VALUES (1, ?, 0)", cluster);
+        }
+        int format = Integer.parseInt(sql.query("SELECT format FROM feed").get(0));
+        if (format > FORMAT) {
+            throw Failure.refused("schema " + sql.quotedSchema() + " was written by another release of Switchyard");
+        }
+        while (format < FORMAT) {
+            sql.update(script(++format));
+        }
+        sql.commit();
+    }
+
+    /** What makes this format from the one before. */
+    private static String script(int format) {
+        try (InputStream in = Schema.class.getResourceAsStream("format-" + format + ".sql")) {
+            return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

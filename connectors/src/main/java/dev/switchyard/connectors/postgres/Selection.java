@@ -1,0 +1,64 @@
+package dev.switchyard.connectors.postgres;
+
+import dev.switchyard.cli.Failure;
+import dev.switchyard.protocol.Durations;
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The window sizes that a schema holds.
+ *
+ * @param keptS by size, how long after its end a window is kept. With no entry at all, every size is kept for ever.
+ */
+record Selection(SortedMap<Long, Long> keptS) {
+    private static final long FOR_EVER = Long.MAX_VALUE;
+
+    /** Such as {@code 1m=7d,1h}. */
+    static Selection parse(String text) {
+        SortedMap<Long, Long> keptS = new TreeMap<>();
+        try {
+            for (String size : text.isEmpty() ? new String[0] : text.split(",", -1)) {
+                String[] parts = size.split("=", 2);
+                boolean forEver = parts.length == 1 || parts[1].strip().equals("forever");
+                long forS = forEver ? FOR_EVER : Durations.parseSeconds(parts[1]);
+                if (keptS.put(Durations.parseSeconds(parts[0]), forS) != null || forS == 0) {
+                    throw new IllegalArgumentException("name each size once, and keep it for more than 0s");
+                }
+            }
+        } catch (IllegalArgumentException e) {
+            throw Failure.wrongCall("--window: " + e.getMessage());
+        }
+        return new Selection(keptS);
+    }
+
+    void requireAmong(List<Long> sizesS) {
+        if (!sizesS.containsAll(keptS.keySet())) {
+            throw Failure.wrongCall("--window " + this + ": the cluster's sizes are "
+                    + sizesS.stream().map(Durations::format).collect(Collectors.joining(", ")));
+        }
+    }
+
+    boolean wants(long sizeS, Instant start, Instant logTime) {
+        Instant first = firstKept(sizeS, logTime);
+        return (keptS.isEmpty() || keptS.containsKey(sizeS)) && (first == null || !start.isBefore(first));
+    }
+
+    /** Windows that start earlier are pruned. Null if none is. */
+    @Nullable
+    Instant firstKept(long sizeS, Instant logTime) {
+        long forS = keptS.getOrDefault(sizeS, FOR_EVER);
+        return forS >= logTime.getEpochSecond() ? null : logTime.minusSeconds(forS + sizeS);
+    }
+
+    @Override
+    public String toString() {
+        return keptS.entrySet().stream()
+                .map(size -> Durations.format(size.getKey())
+                        + (size.getValue() == FOR_EVER ? "" : "=" + Durations.format(size.getValue())))
+                .collect(Collectors.joining(","));
+    }
+}

@@ -1,0 +1,133 @@
+package dev.switchyard.connectors.postgres;
+
+import dev.switchyard.cli.Failure;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** One connection of the sink, in its schema. Nothing is visible until {@link #commit}. For one thread at a time. */
+final class Sql implements AutoCloseable {
+    /**
+     * The server ends a transaction whose sink has frozen, so that another can take its locks. The planner cannot know
+     * the size of a fresh window, and a nested loop over one would take hours.
+     */
+    private static final String SESSION = """
+            SET idle_in_transaction_session_timeout = '10s';
+            SET lock_timeout = '15s';
+            SET work_mem = '64MB';
+            SET enable_nestloop = off;
+            SET jit = off""";
+
+    private final Connection connection;
+    private final PGConnection postgres;
+    private final String quotedSchema;
+
+    /** Carries a failure through code that cannot declare it. */
+    static final class Failed extends RuntimeException {
+        private final SQLException reason;
+
+        Failed(SQLException reason) {
+            super(reason);
+            this.reason = reason;
+        }
+
+        String state() {
+            return String.valueOf(reason.getSQLState());
+        }
+
+        @Override
+        public String getMessage() {
+            return String.valueOf(reason.getMessage());
+        }
+    }
+
+    private Sql(Connection connection, String schema) throws SQLException {
+        this.connection = connection;
+        postgres = connection.unwrap(PGConnection.class);
+        quotedSchema = postgres.escapeIdentifier(schema);
+        String encoding = postgres.getParameterStatus("server_encoding");
+        if (!"UTF8".equals(encoding)) {
+            throw Failure.refused("the database's encoding is " + encoding + "; tenants' names need UTF8");
+        }
+        connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        update(SESSION);
+        query("SELECT set_config('search_path', ?, false)", quotedSchema);
+        connection.setAutoCommit(false);
+    }
+
+    static Sql open(DatabaseUrl database, String schema) {
+        try {
+            Connection connection = database.connect();
+            try {
+                return new Sql(connection, schema);
+            } catch (SQLException | RuntimeException e) {
+                connection.close();
+                throw e;
+            }
+        } catch (SQLException e) {
+            throw new Failed(e);
+        }
+    }
+
+    String quotedSchema() {
+        return quotedSchema;
+    }
+
+    int update(String sql, Object... values) {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            return bind(statement, values).executeUpdate();
+        } catch (SQLException e) {
+            throw new Failed(e);
+        }
+    }
+
+    /** The first column. */
+    List<String> query(String sql, Object... values) {
+        try (PreparedStatement statement = connection.prepareStatement(sql);
+                ResultSet rows = bind(statement, values).executeQuery()) {
+            List<String> column = new ArrayList<>();
+            while (rows.next()) {
+                column.add(rows.getString(1));
+            }
+            return column;
+        } catch (SQLException e) {
+            throw new Failed(e);
+        }
+    }
+
+    CopyIn copy(String sql) throws SQLException {
+        return postgres.getCopyAPI().copyIn(sql);
+    }
+
+    void commit() {
+        try {
+            connection.commit();
+        } catch (SQLException e) {
+            throw new Failed(e);
+        }
+    }
+
+    /** Drops the socket, which rolls back. A polite close would wait for a copy that is under way. */
+    @Override
+    public void close() {
+        try {
+            connection.abort(Runnable::run);
+        } catch (SQLException e) {
+            throw new Failed(e);
+        }
+    }
+
+    private static PreparedStatement bind(PreparedStatement statement, Object... values) throws SQLException {
+        for (int i = 0; i < values.length; i++) {
+            statement.setObject(i + 1, values[i] instanceof Instant time ? time.atOffset(ZoneOffset.UTC) : values[i]);
+        }
+        return statement;
+    }
+}

@@ -1,0 +1,208 @@
+package dev.switchyard.system.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.cli.Switchyard;
+import dev.switchyard.connectors.postgres.DatabaseUrl;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.system.Cli;
+import dev.switchyard.system.TestCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test has a schema and a tenant of one name. The database publishes all its tables. */
+@Tag("long")
+class PostgresSinkTest {
+    private static final Settings SETTINGS = Settings.of(List.of(2L, 4L), 8, 1, 1, 3);
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.of(3, SETTINGS);
+
+    @RegisterExtension
+    static final Children CHILDREN = new Children();
+
+    private static Postgres postgres;
+
+    @BeforeAll
+    static void startDatabase() throws Exception {
+        postgres = new Postgres(CHILDREN);
+        postgres.sql("CREATE PUBLICATION everything FOR ALL TABLES");
+    }
+
+    @AfterAll
+    static void stopDatabase() throws IOException {
+        if (postgres != null) {
+            postgres.close();
+        }
+    }
+
+    @Test
+    void underAPublicationAnAmendmentChangesAddsAndDropsRowsAndTheSealFollows() throws IOException {
+        Instant time = send(CLUSTER, "published", 1);
+        sink(CLUSTER, "published").exits(0);
+        postgres.sql("""
+                INSERT INTO published.totals (window_s, window_start, tenant, meter, owner, count, sum, meter_sha256, without_value)
+                SELECT window_s, window_start, tenant, 'lost', owner, 9, 9, '', 0 FROM published.totals WHERE tenant = 'published'""");
+        Events.send(CLUSTER, Events.json("published", "calls", 2, time, 10), Events.json("published", "new", 1, time, 5));
+        Events.awaitCurrent(CLUSTER, time);
+        sink(CLUSTER, "published").exits(0);
+        assertThat(totals("published")).containsExactly("calls 2 11", "new 1 5");
+
+        awaitSealed(CLUSTER, time);
+        sink(CLUSTER, "published").exits(0);
+        var state = CLUSTER.api().window(Events.window(time), "-", Duration.ZERO).state();
+        assertThat(postgres.sql("SELECT version || ' ' || extract(epoch FROM as_of)::bigint FROM published.windows"
+                        + " WHERE sealed AND window_s = 2 AND window_start = to_timestamp("
+                        + Events.window(time).startS() + ")"))
+                .containsExactly(state.version() + " " + state.asOf().getEpochSecond());
+    }
+
+    @Test
+    void aSecondSinkTakesOverFromOneThatFrozeInATransaction() throws Exception {
+        sink(CLUSTER, "frozen").exits(0);
+        Process first;
+        try (Connection blocker = postgres.connect();
+                Statement statement = blocker.createStatement()) {
+            blocker.setAutoCommit(false);
+            statement.execute("LOCK frozen.totals IN SHARE MODE");
+            send(CLUSTER, "frozen", 1);
+            first = CHILDREN.switchyard(
+                    "sink", "postgres", "--database", postgres.url(), "--schema", "frozen", "--interval=0", "--dir", CLUSTER.dir());
+            TestCluster.await("it is writing the window", () -> !postgres.sql(
+                            "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%INTO totals%'")
+                    .isEmpty());
+            CHILDREN.signal(first, "STOP");
+        }
+
+        sink(CLUSTER, "frozen").exits(0);
+        assertThat(totals("frozen")).containsExactly("calls 1 1");
+
+        CHILDREN.signal(first, "CONT");
+        send(CLUSTER, "frozen", 2);
+        TestCluster.await("the first goes on", () -> totals("frozen").equals(List.of("calls 2 3")));
+        Children.kill(first);
+    }
+
+    @Test
+    void aDemandForTlsInTheEnvironmentIsNeverAnsweredInPlainText() throws Exception {
+        Process sink = CHILDREN.start(
+                Children.javaCommand(
+                        List.of(), Switchyard.class.getName(),
+                        "sink", "postgres", "--once", "--schema=plain", "--database", postgres.url(), "--dir", CLUSTER.dir()),
+                Map.of("PGSSLMODE", "verify-full"));
+
+        assertThat(sink.waitFor()).isEqualTo(1);
+        assertThat(CHILDREN.output(sink)).contains("does not support SSL");
+        assertThat(postgres.sql("TABLE plain.feed")).isEmpty();
+    }
+
+    @Test
+    void theSinkPassesOverAStandbyThatIsListedFirst() throws Exception {
+        try (Postgres standby = postgres.standby()) {
+            String both = postgres.url().replace("@", "@" + standby.address() + ",");
+            send(CLUSTER, "writable", 1);
+
+            CLUSTER.done("sink", "postgres", "--once", "--schema=writable", "--database", both + "?target_session_attrs=read-write");
+
+            assertThat(totals("writable")).containsExactly("calls 1 1");
+        }
+    }
+
+    @Test
+    void tablesOfTheFirstFormatAreUpgradedWithTheirRows() throws IOException {
+        Instant time = send(CLUSTER, "old", 1);
+        try (InputStream script = DatabaseUrl.class.getResourceAsStream("format-1.sql")) {
+            postgres.sql("CREATE SCHEMA old; SET search_path = old;" + new String(script.readAllBytes(), UTF_8) + """
+                    INSERT INTO feed VALUES (1, '%s', 0);
+                    INSERT INTO windows VALUES (2, to_timestamp(%d), 1, false, now());
+                    INSERT INTO totals VALUES (2, to_timestamp(%2$d), 'old', 'calls', 'v1', 1, 1, sha256('calls')),
+                        (2, to_timestamp(0), 'old', 'expired', 'v1', 3, 4, sha256('expired'))"""
+                            .formatted(CLUSTER.status().clusterId(), Events.window(time).startS()));
+        }
+        Events.send(CLUSTER, Events.json("old", "calls", 2, time, 10));
+        Events.awaitCurrent(CLUSTER, time);
+
+        sink(CLUSTER, "old").exits(0);
+
+        assertThat(totals("old")).containsExactly("calls 2 11", "expired 3 4");
+    }
+
+    @Test
+    void onlyTheChosenSizesAreCopiedOldWindowsArePrunedAndAWiderChoiceBringsThemBack() throws IOException {
+        String sizes = "SELECT window_s FROM chosen.totals WHERE tenant = 'chosen' ORDER BY 1";
+        awaitSealed(CLUSTER, send(CLUSTER, "chosen", 1));
+
+        sink(CLUSTER, "chosen", "--window", "4s").exits(0);
+        sink(CLUSTER, "chosen").exits(0);
+        assertThat(postgres.sql(sizes)).containsExactly("4");
+        sink(CLUSTER, "chosen", "--window", "2s=1d,4s").exits(0);
+        assertThat(postgres.sql(sizes)).containsExactly("2", "4");
+        sink(CLUSTER, "chosen", "--window", "2s=1s", "--window", "4s").exits(0);
+        assertThat(postgres.sql(sizes)).containsExactly("4");
+        sink(CLUSTER, "chosen", "--window", "2s,4s").exits(0);
+        assertThat(postgres.sql(sizes)).containsExactly("2", "4");
+        assertThat(sink(CLUSTER, "chosen", "--window", "1h").exits(2).stderr()).contains("sizes are 2s, 4s");
+    }
+
+    @Test
+    void theSinkGoesOnInARestoredClusterAndRefusesTheOldOneFromThen(@TempDir Path dir) throws IOException {
+        Path backup = dir.resolve("history.backup");
+        send(CLUSTER, "restored", 1);
+        sink(CLUSTER, "restored").exits(0);
+        awaitSealed(CLUSTER, send(CLUSTER, "restored", 2));
+        CLUSTER.done("backup", backup);
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
+            assertThat(sink(fresh, "restored").exits(1).stderr()).contains("awaits a restore");
+            Instant complete = Instant.parse(fresh.done("restore", backup).get("complete_from").asText());
+            TestCluster.await("windows are complete", () -> Instant.now().isAfter(complete.plusSeconds(4)));
+            send(fresh, "restored", 4);
+
+            sink(fresh, "restored").exits(0);
+        }
+
+        assertThat(totals("restored")).containsExactly("calls 3 7");
+        assertThat(sink(CLUSTER, "restored").exits(1).stderr()).contains("another cluster");
+    }
+
+    /** Returns the event's time, once its small window counts it. */
+    private static Instant send(TestCluster cluster, String tenant, int value) throws IOException {
+        Instant time = Instant.now();
+        Events.send(cluster, Events.json(tenant, "calls", value, time, value));
+        Events.awaitCurrent(cluster, time);
+        return time;
+    }
+
+    /** Waits for the windows of both sizes. */
+    private static void awaitSealed(TestCluster cluster, Instant time) {
+        TestCluster.await("the windows are sealed", () -> cluster.api()
+                .window(Events.window(time.plusSeconds(2)), "-", Duration.ZERO)
+                .state()
+                .sealed());
+    }
+
+    private static Cli sink(TestCluster cluster, String schema, Object... more) {
+        Stream<Object> command = Stream.of("sink", "postgres", "--once", "--database", postgres.url(), "--schema", schema);
+        return cluster.run(Stream.concat(command, Stream.of(more)).toArray());
+    }
+
+    private static List<String> totals(String name) {
+        return postgres.sql("SELECT meter || ' ' || sum(count) || ' ' || sum(sum) FROM %s.totals".formatted(name)
+                + " WHERE window_s = 2 AND tenant = '" + name + "' GROUP BY meter ORDER BY meter");
+    }
+}
