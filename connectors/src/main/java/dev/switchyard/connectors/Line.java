@@ -23,8 +23,12 @@ public record Line(
         @Nullable BigDecimal value) {
     public static final String SUM = "sum";
 
+    public Line {
+        value = aggregate.equals(SUM) ? null : value;
+    }
+
     public static Line of(Row row) {
-        return new Line(row.tenant(), row.meter(), SUM, Map.of(), row.count(), row.sum(), 0, null);
+        return new Line(row.tenant(), row.meter(), row.aggregate(), row.dimensions(), row.count(), row.sum(), row.withoutValue(), row.value());
     }
 
     public static Line of(Adjustment adjustment) {

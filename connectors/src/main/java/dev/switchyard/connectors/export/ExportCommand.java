@@ -1,5 +1,8 @@
 package dev.switchyard.connectors.export;
 
+import java.time.ZoneId;
+import java.util.List;
+import dev.switchyard.connectors.ClusterFacts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.cli.Connection;
@@ -30,22 +33,27 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "export", description = "Write the totals of a span of sealed windows as CSV or JSON Lines.")
+@Command(name = "export", description = "Write sealed totals and adjustments, for a period or by window, as CSV or JSON Lines.")
 public final class ExportCommand implements Subcommand {
     private static final int BUFFER_CHARS = 1 << 16;
 
-    @Option(names = "--window", paramLabel = "SIZE", required = true, description = "Such as 1m or 1h.")
-    private Duration window = Duration.ZERO;
+    @Option(names = "--period", paramLabel = "MONTH", description = "Such as 2027-01, or a day such as 2027-01-04.")
+    private @Nullable String period;
+
+    @Option(names = "--from", paramLabel = "TIME", description = "Or a start, such as 2027-01-04T10:00:00Z or a date.")
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "The end, which is left out.")
+    private @Nullable String to;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "Whose midnight a date is, such as Asia/Kolkata. Default: UTC.")
+    private ZoneId zone = ZoneOffset.UTC;
 
     @Option(
-            names = "--from",
-            paramLabel = "TIME",
-            required = true,
-            description = "The first window's start, such as 2027-01-04T10:00:00Z. A date alone is midnight in UTC.")
-    private String from = "";
-
-    @Option(names = "--to", paramLabel = "TIME", required = true, description = "The last window's end.")
-    private String to = "";
+            names = "--window",
+            paramLabel = "SIZE",
+            description = "List each window of this size, such as 1h. Default: one row for each tenant and meter.")
+    private @Nullable Duration window;
 
     @Option(names = "--tenant", paramLabel = "NAME", description = "This tenant alone.")
     private @Nullable String tenant;
@@ -84,8 +92,7 @@ public final class ExportCommand implements Subcommand {
         if (target != null && Files.exists(target) && !Files.isRegularFile(target)) {
             throw Failure.wrongCall(target + " is not a regular file");
         }
-        Span span = new Span(window.toSeconds(), time(from), time(to));
-        Export export = Export.whenReady(cluster.api(), span, tenant, chosenFormat(), allowUnsealed, wait);
+        Export export = whenReady(chosenPeriod());
         if (target != null) {
             Export.Summary summary = writeFile(export, target);
             return out.result(summary, describe(summary));
@@ -96,6 +103,30 @@ public final class ExportCommand implements Subcommand {
         }
         out.note(describe(summary));
         return 0;
+    }
+
+    private Period chosenPeriod() {
+        if (period != null && from == null && to == null) {
+            return Period.named(period, zone);
+        }
+        if (period == null && from != null && to != null) {
+            return Period.between(from, to, zone);
+        }
+        throw Failure.wrongCall("give either --period, or --from and --to");
+    }
+
+    private Export whenReady(Period chosen) throws InterruptedException {
+        Duration size = window;
+        if (size == null && allowUnsealed) {
+            throw Failure.wrongCall("--allow-unsealed needs --window, whose rows say whether they are sealed");
+        }
+        Span span = size == null ? null : new Span(size.toSeconds(), chosen.from(), chosen.to());
+        Reads reads = new Reads(cluster.api());
+        List<Span> spans = span == null ? chosen.tiles(ClusterFacts.of(reads.api()).settings().windowsS()) : List.of(span);
+        reads.await(spans, allowUnsealed, wait);
+        return span == null
+                ? new PeriodExport(reads, spans, tenant, chosenFormat())
+                : new WindowExport(reads, span, tenant, chosenFormat());
     }
 
     private ExportFormat chosenFormat() {
@@ -121,19 +152,9 @@ public final class ExportCommand implements Subcommand {
 
     private static String describe(Export.Summary summary) {
         String caveat = summary.unsealed() == 0
-                ? "all sealed."
-                : "of which " + summary.unsealed() + " can still be changed by late events.";
+                ? "All windows are sealed."
+                : "Late events can still change " + Text.count(summary.unsealed(), "window") + ".";
         return "Exported " + Text.count(summary.rows(), "row") + " from " + Text.count(summary.windows(), "window")
-                + ", " + caveat;
-    }
-
-    private static Instant time(String text) {
-        try {
-            return text.matches("\\d{4}-\\d\\d-\\d\\d")
-                    ? LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant()
-                    : Rfc3339.parse(text);
-        } catch (DateTimeException e) {
-            throw Failure.wrongCall(String.valueOf(e.getMessage()));
-        }
+                + " and " + Text.count(summary.adjustments(), "adjustment") + ". " + caveat;
     }
 }

@@ -1,33 +1,36 @@
 package dev.switchyard.connectors.export;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.connectors.Csv;
+import dev.switchyard.connectors.Line;
 import dev.switchyard.connectors.WindowText;
 import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Json;
+import java.time.Instant;
 import java.util.Locale;
+import java.util.TreeMap;
 
-/** How an export spells a row: first what all rows of its window share, then its own part. */
+/** How an export spells a row: first what all rows of its window or period share, then its own part. */
 public enum ExportFormat {
-    CSV("window,start,version,sealed,as_of,tenant,meter,owner,count,sum\r\n", "%s,%s,%d,%b,%s,"),
-    JSONL("", "{\"window\":\"%s\",\"start\":\"%s\",\"version\":%d,\"sealed\":%b,\"as_of\":\"%s\",");
+    CSV,
+    JSONL;
 
-    private final String header;
-    private final String windowPattern;
+    private static final String AMOUNT_COLUMNS = "count,sum,without_value,aggregate,dimensions,value";
 
-    ExportFormat(String header, String windowPattern) {
-        this.header = header;
-        this.windowPattern = windowPattern;
+    String windowHeader() {
+        return pick("window,start,version,sealed,as_of,tenant,meter,owner," + AMOUNT_COLUMNS + ",adjustment,reason\r\n", "");
     }
 
-    String header() {
-        return header;
+    String periodHeader() {
+        return pick("from,to,tenant,meter," + AMOUNT_COLUMNS + "\r\n", "");
     }
 
     String windowPart(WindowText text) {
         return String.format(
                 Locale.ROOT,
-                windowPattern,
+                pick("%s,%s,%d,%b,%s,", "{\"window\":\"%s\",\"start\":\"%s\",\"version\":%d,\"sealed\":%b,\"as_of\":\"%s\","),
                 Durations.format(text.window().sizeS()),
                 text.start(),
                 text.state().version(),
@@ -35,24 +38,51 @@ public enum ExportFormat {
                 text.asOf());
     }
 
+    String periodPart(Instant from, Instant to) {
+        return String.format(pick("%s,%s,", "{\"from\":\"%s\",\"to\":\"%s\","), from, to);
+    }
+
     String rowPart(Row row) {
-        String sum = row.sum().toPlainString();
-        return switch (this) {
-            case CSV ->
-                cell(row.tenant()) + ',' + cell(row.meter()) + ',' + cell(row.owner()) + ',' + row.count() + ',' + sum
-                        + "\r\n";
-            case JSONL ->
-                "\"tenant\":\"" + json(row.tenant()) + "\",\"meter\":\"" + json(row.meter())
-                        + "\",\"owner\":\"" + json(row.owner()) + "\",\"count\":" + row.count() + ",\"sum\":\"" + sum
-                        + "\"}\n";
-        };
+        Line line = Line.of(row);
+        return names(line) + text("owner", row.owner()) + ',' + amounts(line) + pick(",,\r\n", "}\n");
     }
 
-    private static String cell(String text) {
-        return Csv.quote(Csv.defuse(text));
+    String adjustmentPart(Adjustment adjustment) {
+        Line line = Line.of(adjustment);
+        return names(line) + text("owner", adjustment.version()) + ',' + amounts(line) + pick(",", ",\"adjustment\":")
+                + adjustment.position() + ',' + text("reason", adjustment.reason()) + pick("\r\n", "}\n");
     }
 
-    private static String json(String text) {
-        return new String(JsonStringEncoder.getInstance().quoteAsString(text));
+    String sumPart(Line line) {
+        return names(line) + amounts(line) + pick("\r\n", "}\n");
+    }
+
+    private String names(Line line) {
+        return text("tenant", line.tenant()) + ',' + text("meter", line.meter()) + ',';
+    }
+
+    private String amounts(Line line) {
+        String sum = line.sum().toPlainString();
+        String dimensions = line.dimensions().isEmpty()
+                ? ""
+                : Json.MAPPER.valueToTree(new TreeMap<>(line.dimensions())).toString();
+        if (this == CSV) {
+            return line.count() + "," + sum + ',' + line.withoutValue() + ',' + line.aggregate() + ','
+                    + (dimensions.isEmpty() ? "" : Csv.quote(dimensions)) + ',' + line.valueText();
+        }
+        return "\"count\":" + line.count() + ",\"sum\":\"" + sum + "\",\"without_value\":" + line.withoutValue()
+                + (line.aggregate().equals(Line.SUM) ? "" : ',' + text("aggregate", line.aggregate()))
+                + (dimensions.isEmpty() ? "" : ",\"dimensions\":" + dimensions)
+                + (line.value() == null ? "" : ',' + text("value", line.valueText()));
+    }
+
+    private String text(String name, String value) {
+        return this == CSV
+                ? Csv.quote(Csv.defuse(value))
+                : '"' + name + "\":\"" + new String(JsonStringEncoder.getInstance().quoteAsString(value)) + '"';
+    }
+
+    private String pick(String csv, String jsonl) {
+        return this == CSV ? csv : jsonl;
     }
 }

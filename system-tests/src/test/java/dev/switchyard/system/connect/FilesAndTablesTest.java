@@ -96,8 +96,9 @@ class FilesAndTablesTest {
         export(time, "--out", file, "--wait", "1m").exits(0);
 
         assertThat(Files.readString(file))
-                .startsWith("window,start,version,sealed,as_of,tenant,meter,owner,count,sum\r\n")
-                .contains(",\"'=cmd|\"\"x\"\",\ny\",\"'-refund\",\"v1\",1,-0.5\r\n", ",1," + HUGE + "\r\n");
+                .startsWith("window,start,version,sealed,as_of,tenant,meter,owner,count,sum,"
+ + "without_value,aggregate,dimensions,value,adjustment,reason\r\n")
+                .contains(",\"'=cmd|\"\"x\"\",\ny\",\"'-refund\",\"v1\",1,-0.5,0,sum,,,,\r\n", ",1," + HUGE + ",0,sum,,,,\r\n");
         assertThat(export(time, "--format", "jsonl", "--tenant", tenant)
                         .exits(0)
                         .stdout()
@@ -168,9 +169,7 @@ class FilesAndTablesTest {
     }
 
     private void send(String... events) throws IOException {
-        Path file = Files.write(dir.resolve("events.jsonl"), List.of(events));
-        CLUSTER.done("send", file);
-        Files.delete(file);
+        Events.send(CLUSTER, events);
     }
 
     private static Instant start(Instant time) {

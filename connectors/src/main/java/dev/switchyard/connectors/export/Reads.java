@@ -1,0 +1,99 @@
+package dev.switchyard.connectors.export;
+
+import dev.switchyard.cli.Failure;
+import dev.switchyard.client.api.Adjustments;
+import dev.switchyard.client.api.Adjustments.Adjustment;
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.client.api.Usage;
+import dev.switchyard.client.api.WindowState;
+import dev.switchyard.protocol.Durations;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that both kinds of export make. */
+record Reads(ClusterApi api) {
+    private static final int WINDOWS_A_REQUEST = 5_000;
+    private static final int ADJUSTMENTS_A_REQUEST = 10_000;
+    private static final Duration RECHECK = Duration.ofMillis(250);
+    /** A window's state is the same for every tenant, so any name will do to ask for it. */
+    private static final String ANY_TENANT = "-";
+
+    /** Waits until every window is sealed, or final if that is allowed. Refuses if one is not by then. */
+    void await(List<Span> spans, boolean allowUnsealed, Duration wait) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + wait.toNanos();
+        for (Span span : spans) {
+            for (Span part : span.parts(WINDOWS_A_REQUEST)) {
+                await(part, allowUnsealed, deadlineNs);
+            }
+        }
+    }
+
+    void windowsOf(String tenant, Span span, Consumer<Usage.Part> consumer) {
+        span.parts(WINDOWS_A_REQUEST).forEach(part -> usage(tenant, part).forEach(consumer));
+    }
+
+    /** The adjustments to these windows. A null tenant means all. */
+    void adjustments(List<Span> spans, @Nullable String tenant, Consumer<Adjustment> consumer) {
+        long after = 0;
+        while (true) {
+            Adjustments page = api.adjustments(after, tenant, ADJUSTMENTS_A_REQUEST, Duration.ZERO);
+            for (Adjustment adjustment : page.adjustments()) {
+                long sizeS = Durations.parseSeconds(adjustment.window());
+                if (spans.stream().anyMatch(span -> span.holds(sizeS, adjustment.start()))) {
+                    consumer.accept(adjustment);
+                }
+            }
+            if (page.next() <= after) {
+                return;
+            }
+            after = page.next();
+        }
+    }
+
+    static WindowState state(Usage.Part part) {
+        return new WindowState(part.status(), part.version(), part.sealed(), part.asOf());
+    }
+
+    /** Throws what the task threw. */
+    static <T> T result(CompletableFuture<T> task) {
+        try {
+            return task.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private void await(Span part, boolean allowUnsealed, long deadlineNs) throws InterruptedException {
+        Span left = part;
+        while (true) {
+            Usage.Part unready = usage(ANY_TENANT, left).stream()
+                    .filter(window -> !(allowUnsealed ? state(window).isFinal() : window.sealed()))
+                    .findFirst()
+                    .orElse(null);
+            if (unready == null) {
+                return;
+            }
+            left = new Span(part.sizeS(), unready.start(), part.to());
+            if (System.nanoTime() - deadlineNs >= 0) {
+                String why = state(unready).isFinal()
+                        ? "is not sealed, so late events can still change it"
+                        : "is still pending";
+                throw Failure.refused("nothing was exported. Window " + left.window(0) + " " + why
+                        + ": use --wait, or end earlier");
+            }
+            Thread.sleep(RECHECK.toMillis());
+        }
+    }
+
+    private List<Usage.Part> usage(String tenant, Span part) {
+        List<Usage.Part> windows = api.usage(tenant, part.sizeS(), part.from(), part.to()).windows();
+        if (windows.size() != part.windows()) {
+            throw Failure.unknown("the cluster listed " + windows.size() + " windows of " + part.windows());
+        }
+        return windows;
+    }
+}

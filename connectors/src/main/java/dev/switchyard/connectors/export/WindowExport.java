@@ -1,0 +1,108 @@
+package dev.switchyard.connectors.export;
+
+import dev.switchyard.client.api.Adjustments.Adjustment;
+import dev.switchyard.client.api.Row;
+import dev.switchyard.connectors.WindowText;
+import dev.switchyard.protocol.Window;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Each row of each window of a span, for one tenant or all, and then a row for each adjustment to them. */
+final class WindowExport implements Export {
+    private static final int WINDOWS_READ_AHEAD = 4;
+
+    private final Reads reads;
+    private final Span span;
+    private final @Nullable String tenant;
+    private final ExportFormat format;
+    /** By start, how a window's rows begin. */
+    private final Map<Instant, String> windowParts = new HashMap<>();
+
+    private long rows;
+    private long adjustments;
+    private long unsealed;
+
+    WindowExport(Reads reads, Span span, @Nullable String tenant, ExportFormat format) {
+        this.reads = reads;
+        this.span = span;
+        this.tenant = tenant;
+        this.format = format;
+    }
+
+    @Override
+    public Summary writeTo(Writer out) throws IOException {
+        out.write(format.windowHeader());
+        try {
+            if (tenant == null) {
+                writeAllTenants(out);
+            } else {
+                writeOneTenant(out, tenant);
+            }
+            reads.adjustments(List.of(span), tenant, adjustment -> write(out, adjustment));
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+        out.flush();
+        return new Summary(span.windows(), rows, adjustments, unsealed);
+    }
+
+    private void writeOneTenant(Writer out, String name) {
+        reads.windowsOf(name, span, part -> {
+            List<Row> totals = Objects.requireNonNull(part.totals(), "a final window has totals");
+            Window window = new Window(span.sizeS(), part.start().getEpochSecond());
+            write(out, new WindowText(window, Reads.state(part), totals.stream().map(format::rowPart).toList()));
+        });
+    }
+
+    private void writeAllTenants(Writer out) {
+        ExecutorService readers = Executors.newFixedThreadPool(WINDOWS_READ_AHEAD);
+        Deque<CompletableFuture<WindowText>> ahead = new ArrayDeque<>();
+        try {
+            for (long next = 0; next < span.windows() || !ahead.isEmpty(); ) {
+                if (next < span.windows() && ahead.size() < WINDOWS_READ_AHEAD) {
+                    Window window = span.window(next++);
+                    ahead.add(CompletableFuture.supplyAsync(
+                            () -> WindowText.read(reads.api(), window, format::rowPart), readers));
+                } else {
+                    write(out, Reads.result(ahead.remove()));
+                }
+            }
+        } finally {
+            readers.shutdownNow();
+        }
+    }
+
+    private void write(Writer out, WindowText text) {
+        String shared = format.windowPart(text);
+        windowParts.put(text.start(), shared);
+        text.lines().forEach(line -> write(out, shared, line));
+        unsealed += text.state().sealed() ? 0 : 1;
+    }
+
+    private void write(Writer out, Adjustment adjustment) {
+        write(out, Objects.requireNonNull(windowParts.get(adjustment.start())), format.adjustmentPart(adjustment));
+        adjustments++;
+    }
+
+    private void write(Writer out, String shared, String own) {
+        try {
+            out.write(shared);
+            out.write(own);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        rows++;
+    }
+}
