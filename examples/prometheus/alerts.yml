@@ -3,12 +3,17 @@ groups:
   - name: switchyard-billing
     rules:
       - alert: SwitchyardEventsRefused
-        expr: sum by (job, verdict) (rate(switchyard_events_total{verdict=~"too_late|too_early|invalid"}[5m])) > 0
-        for: 10m
+        # One event is enough. A young node's whole count is new, also what came before its first scrape.
+        expr: |
+          sum by (job, verdict) (
+            switchyard_events_total{verdict=~"too_late|too_early|invalid"}
+              and on (job, instance) time() - process_start_time_seconds < 900
+            or increase(switchyard_events_total{verdict=~"too_late|too_early|invalid"}[15m])
+          ) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Usage is being refused as {{ $labels.verdict }}, and is not billed."
-          action: "Check the senders' clocks and replies. GET /v1/late-events lists the late events."
+          summary: "Usage was refused as {{ $labels.verdict }} in the last 15 minutes, and is not billed."
+          action: "switchyard late and switchyard refused list the events. Those from Kafka are also dead letters."
       - alert: SwitchyardWindowsOverdue
         expr: max by (job, size) (switchyard_window_overdue_seconds) > 30
         for: 1m
@@ -45,6 +50,21 @@ groups:
           action: "Totals are safe, but this is a bug in Switchyard. Keep the nodes' logs."
   - name: switchyard-cluster
     rules:
+      - alert: SwitchyardDown
+        # A node that is down reports nothing. The second part needs no particular name for the scrape job.
+        expr: max by (job) (up{job=~".*switchyard.*"}) == 0 or absent(switchyard_control_reachable)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers. Events that wait for longer than lateness will need a backfill."
+          action: "Start the nodes. If they run, check the scrape job's token and addresses."
+      - alert: SwitchyardNodeDown
+        expr: up == 0 and on (job) switchyard_control_reachable
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: "Start it, or replace it. Restart no other node meanwhile."
       - alert: SwitchyardCutOff
         expr: switchyard_control_reachable == 0 or switchyard_ledger_reachable == 0
         for: 1m

@@ -1,5 +1,6 @@
 package dev.switchyard.connectors.export;
 
+import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.client.api.Adjustments.Adjustment;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** The calls that both kinds of export make. */
 record Reads(ClusterApi api) {
     private static final int WINDOWS_A_REQUEST = 5_000;
-    private static final int ADJUSTMENTS_A_REQUEST = 10_000;
     private static final Duration RECHECK = Duration.ofMillis(250);
     /** A window's state is the same for every tenant, so any name will do to ask for it. */
     private static final String ANY_TENANT = "-";
@@ -38,20 +38,14 @@ record Reads(ClusterApi api) {
 
     /** The adjustments to these windows. A null tenant means all. */
     void adjustments(List<Span> spans, @Nullable String tenant, Consumer<Adjustment> consumer) {
-        long after = 0;
-        while (true) {
-            Adjustments page = api.adjustments(after, tenant, ADJUSTMENTS_A_REQUEST, Duration.ZERO);
+        AdjustmentPages.read(api, 0, tenant, page -> {
             for (Adjustment adjustment : page.adjustments()) {
                 long sizeS = Durations.parseSeconds(adjustment.window());
                 if (spans.stream().anyMatch(span -> span.holds(sizeS, adjustment.start()))) {
                     consumer.accept(adjustment);
                 }
             }
-            if (page.next() <= after) {
-                return;
-            }
-            after = page.next();
-        }
+        });
     }
 
     static WindowState state(Usage.Part part) {

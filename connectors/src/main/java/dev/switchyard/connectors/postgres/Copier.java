@@ -1,5 +1,7 @@
 package dev.switchyard.connectors.postgres;
 
+import dev.switchyard.connectors.AdjustmentPages;
+import java.util.concurrent.atomic.LongAdder;
 import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.Changes.Change;
 import dev.switchyard.client.api.ClusterApi;
@@ -18,7 +20,6 @@ import java.util.concurrent.Executor;
 /** Brings one schema up to date, over connections that its caller opens and closes. */
 final class Copier {
     private static final int CHANGES_A_PAGE = 500;
-    private static final int ADJUSTMENTS_A_PAGE = 10_000;
 
     private final ClusterApi api;
     private final Schema schema;
@@ -57,19 +58,15 @@ final class Copier {
 
     /** Stores every adjustment made before this call, and returns how many were new. */
     long copyAdjustments(Instant logTime) {
-        long stored = 0;
-        while (true) {
-            long after = schema.position(Schema.Position.ADJUSTMENTS);
-            List<Adjustment> page = api.adjustments(after, null, ADJUSTMENTS_A_PAGE, Duration.ZERO).adjustments();
-            if (page.isEmpty()) {
-                return stored;
-            }
-            page.forEach(adjustment -> stage(adjustment, logTime));
+        LongAdder stored = new LongAdder();
+        AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), null, page -> {
+            page.adjustments().forEach(adjustment -> stage(adjustment, logTime));
             adjustments.finish();
-            stored += sql.update("INSERT INTO adjustments (position, window_s, window_start, reason, version, at, "
-                    + Staging.LINE_COLUMNS + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING");
-            schema.advance(Schema.Position.ADJUSTMENTS, page.get(page.size() - 1).position());
-        }
+            stored.add(sql.update("INSERT INTO adjustments (position, window_s, window_start, reason, version, at, "
+                    + Staging.LINE_COLUMNS + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING"));
+            schema.advance(Schema.Position.ADJUSTMENTS, page.next());
+        });
+        return stored.sum();
     }
 
     private void stage(Adjustment adjustment, Instant logTime) {

@@ -125,6 +125,7 @@ final class Postgres implements AutoCloseable {
                                 .map(Path::of),
                         Stream.of(versions).map(version -> version.toPath().resolve("bin")))
                 .filter(folder -> Files.isExecutable(folder.resolve("initdb")))
+.filter(folder -> Files.isExecutable(folder.resolve("pg_basebackup")))
                 .findFirst();
         assumeTrue(found.isPresent(), "no PostgreSQL server is installed (Debian: apt install postgresql)");
         return found.orElseThrow();
