@@ -100,6 +100,12 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.node }} is {{ $value }} s off."
           action: "Fix its time service. One wrong clock is harmless, but two can move log time."
+      - alert: SwitchyardCertificateExpiring
+        expr: switchyard_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends in less than three weeks. Then no peer or client trusts it."
+          action: "Renew it, one node at a time, as docs/security.md describes."
       - alert: SwitchyardLogHeldByVersion
         expr: max by (job) (switchyard_log_held_seconds) > 1800
         labels: {severity: warning}

@@ -1,5 +1,6 @@
 package dev.switchyard.connectors.postgres;
 
+import dev.switchyard.connectors.Csv;
 import dev.switchyard.connectors.AdjustmentPages;
 import java.util.concurrent.atomic.LongAdder;
 import dev.switchyard.client.api.Adjustments.Adjustment;
@@ -34,7 +35,7 @@ final class Copier {
         this.schema = schema;
         this.threads = threads;
         sql = connections.get(0);
-        adjustments = new Staging(sql, "adjustments", "position, window_s, window_start, reason, version, at");
+        adjustments = new Staging(sql, "adjustments", "position, window_s, window_start, reason, version, at, state");
         connections.forEach(connection -> writers.add(new WindowWriter(api, connection)));
     }
 
@@ -62,7 +63,7 @@ final class Copier {
         AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), null, page -> {
             page.adjustments().forEach(adjustment -> stage(adjustment, logTime));
             adjustments.finish();
-            stored.add(sql.update("INSERT INTO adjustments (position, window_s, window_start, reason, version, at, "
+            stored.add(sql.update("INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
                     + Staging.LINE_COLUMNS + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING"));
             schema.advance(Schema.Position.ADJUSTMENTS, page.next());
         });
@@ -74,7 +75,7 @@ final class Copier {
         if (schema.selection().wants(sizeS, adjustment.start(), logTime)) {
             String cells = adjustment.position() + "," + sizeS + "," + adjustment.start() + ","
                     + Staging.cell(adjustment.reason()) + "," + Staging.cell(adjustment.version()) + ","
-                    + adjustment.at();
+                    + adjustment.at() + "," + (adjustment.state() == null ? "" : Csv.quote(adjustment.state().toString()));
             adjustments.add(cells, Line.of(adjustment));
         }
     }

@@ -27,7 +27,8 @@ CREATE TABLE adjustments (
     without_value bigint NOT NULL,
     aggregate text NOT NULL,
     dimensions jsonb NOT NULL,
-    value numeric
+    value numeric,
+    state json
 );
 CREATE INDEX ON adjustments (window_s, window_start);
 
