@@ -22,7 +22,8 @@ public final class Clients {
             return SwitchyardClient.builder()
                     .endpoints(cluster.endpoint())
                     .memoryBytes(MEMORY_BYTES)
-                    .giveUpAfter(giveUpAfter).backfill(backfill)
+                    .giveUpAfter(giveUpAfter)
+                    .backfill(backfill)
                     .connect();
         } catch (SwitchyardException e) {
             throw Failure.refused(String.valueOf(e.getMessage()));

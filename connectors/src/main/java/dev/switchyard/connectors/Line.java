@@ -28,7 +28,15 @@ public record Line(
     }
 
     public static Line of(Row row) {
-        return new Line(row.tenant(), row.meter(), row.aggregate(), row.dimensions(), row.count(), row.sum(), row.withoutValue(), row.value());
+        return new Line(
+                row.tenant(),
+                row.meter(),
+                row.aggregate(),
+                row.dimensions(),
+                row.count(),
+                row.sum(),
+                row.withoutValue(),
+                row.value());
     }
 
     public static Line of(Adjustment adjustment) {

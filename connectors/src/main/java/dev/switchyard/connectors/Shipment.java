@@ -66,14 +66,19 @@ public final class Shipment {
         }
         int unknown = result.count(Verdict.UNKNOWN);
         Tally tally = new Tally(
-                result.count(Verdict.ACCEPTED), result.count(Verdict.DUPLICATE), result.count(Verdict.ADJUSTED), setbacks.size() - unknown, unknown);
+                result.count(Verdict.ACCEPTED),
+                result.count(Verdict.DUPLICATE),
+                result.count(Verdict.ADJUSTED),
+                setbacks.size() - unknown,
+                unknown);
         return new Receipt(tally, setbacks);
     }
 
     private static String detail(BatchResult result, int event) {
         return switch (result.verdict(event)) {
-            case TOO_LATE -> "its time is further back than the cluster's lateness allows"
- + (result.mayHaveCounted(event) ? ", and it may have counted before" : "");
+            case TOO_LATE ->
+                "its time is further back than the cluster's lateness allows"
+                        + (result.mayHaveCounted(event) ? ", and it may have counted before" : "");
             case TOO_EARLY -> "its time is further ahead than the cluster's max-future allows";
             default -> Objects.requireNonNullElse(result.problem(event), "the cluster gave no reason");
         };

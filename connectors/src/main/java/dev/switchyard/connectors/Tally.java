@@ -9,7 +9,11 @@ public record Tally(long accepted, long duplicate, long adjusted, long refused, 
 
     public Tally plus(Tally more) {
         return new Tally(
-                accepted + more.accepted, duplicate + more.duplicate, adjusted + more.adjusted, refused + more.refused, unknown + more.unknown);
+                accepted + more.accepted,
+                duplicate + more.duplicate,
+                adjusted + more.adjusted,
+                refused + more.refused,
+                unknown + more.unknown);
     }
 
     public long total() {
@@ -24,7 +28,7 @@ public record Tally(long accepted, long duplicate, long adjusted, long refused, 
                 Text.count(total(), "event"),
                 accepted,
                 duplicate,
- adjusted == 0 ? "" : String.format(Locale.ROOT, "%,d adjusted, ", adjusted),
+                adjusted == 0 ? "" : String.format(Locale.ROOT, "%,d adjusted, ", adjusted),
                 refused,
                 unknown);
     }

@@ -1,8 +1,5 @@
 package dev.switchyard.connectors.export;
 
-import java.time.ZoneId;
-import java.util.List;
-import dev.switchyard.connectors.ClusterFacts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.cli.Connection;
@@ -10,7 +7,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Text;
-import dev.switchyard.protocol.cloudevents.Rfc3339;
+import dev.switchyard.connectors.ClusterFacts;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.Writer;
@@ -21,11 +18,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +29,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "export", description = "Write sealed totals and adjustments, for a period or by window, as CSV or JSON Lines.")
+@Command(
+        name = "export",
+        description = "Write sealed totals and adjustments, for a period or by window, as CSV or JSON Lines.")
 public final class ExportCommand implements Subcommand {
     private static final int BUFFER_CHARS = 1 << 16;
 
@@ -46,7 +44,10 @@ public final class ExportCommand implements Subcommand {
     @Option(names = "--to", paramLabel = "TIME", description = "The end, which is left out.")
     private @Nullable String to;
 
-    @Option(names = "--zone", paramLabel = "ZONE", description = "Whose midnight a date is, such as Asia/Kolkata. Default: UTC.")
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = "Whose midnight a date is, such as Asia/Kolkata. Default: UTC.")
     private ZoneId zone = ZoneOffset.UTC;
 
     @Option(
@@ -122,7 +123,9 @@ public final class ExportCommand implements Subcommand {
         }
         Span span = size == null ? null : new Span(size.toSeconds(), chosen.from(), chosen.to());
         Reads reads = new Reads(cluster.api());
-        List<Span> spans = span == null ? chosen.tiles(ClusterFacts.of(reads.api()).settings().windowsS()) : List.of(span);
+        List<Span> spans = span == null
+                ? chosen.tiles(ClusterFacts.of(reads.api()).settings().windowsS())
+                : List.of(span);
         reads.await(spans, allowUnsealed, wait);
         return span == null
                 ? new PeriodExport(reads, spans, tenant, chosenFormat())

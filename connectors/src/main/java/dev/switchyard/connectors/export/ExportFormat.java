@@ -20,7 +20,9 @@ public enum ExportFormat {
     private static final String AMOUNT_COLUMNS = "count,sum,without_value,aggregate,dimensions,value";
 
     String windowHeader() {
-        return pick("window,start,version,sealed,as_of,tenant,meter,owner," + AMOUNT_COLUMNS + ",adjustment,reason\r\n", "");
+        return pick(
+                "window,start,version,sealed,as_of,tenant,meter,owner," + AMOUNT_COLUMNS + ",adjustment,reason\r\n",
+                "");
     }
 
     String periodHeader() {
@@ -30,7 +32,9 @@ public enum ExportFormat {
     String windowPart(WindowText text) {
         return String.format(
                 Locale.ROOT,
-                pick("%s,%s,%d,%b,%s,", "{\"window\":\"%s\",\"start\":\"%s\",\"version\":%d,\"sealed\":%b,\"as_of\":\"%s\","),
+                pick(
+                        "%s,%s,%d,%b,%s,",
+                        "{\"window\":\"%s\",\"start\":\"%s\",\"version\":%d,\"sealed\":%b,\"as_of\":\"%s\","),
                 Durations.format(text.window().sizeS()),
                 text.start(),
                 text.state().version(),
@@ -49,8 +53,15 @@ public enum ExportFormat {
 
     String adjustmentPart(Adjustment adjustment) {
         Line line = Line.of(adjustment);
-        return names(line) + text("owner", adjustment.version()) + ',' + amounts(line) + pick(",", ",\"adjustment\":")
-                + adjustment.position() + ',' + text("reason", adjustment.reason()) + pick("\r\n", "}\n");
+        return names(line)
+                + text("owner", adjustment.version())
+                + ','
+                + amounts(line)
+                + pick(",", ",\"adjustment\":")
+                + adjustment.position()
+                + ','
+                + text("reason", adjustment.reason())
+                + pick("\r\n", "}\n");
     }
 
     String sumPart(Line line) {
@@ -79,7 +90,8 @@ public enum ExportFormat {
     private String text(String name, String value) {
         return this == CSV
                 ? Csv.quote(Csv.defuse(value))
-                : '"' + name + "\":\"" + new String(JsonStringEncoder.getInstance().quoteAsString(value)) + '"';
+                : '"' + name + "\":\""
+                        + new String(JsonStringEncoder.getInstance().quoteAsString(value)) + '"';
     }
 
     private String pick(String csv, String jsonl) {

@@ -19,9 +19,12 @@ record Period(Instant from, Instant to) {
     static Period named(String text, ZoneId zone) {
         try {
             boolean day = text.matches(DATE);
-            LocalDate first = day ? LocalDate.parse(text) : YearMonth.parse(text).atDay(1);
+            LocalDate first =
+                    day ? LocalDate.parse(text) : YearMonth.parse(text).atDay(1);
             LocalDate next = day ? first.plusDays(1) : first.plusMonths(1);
-            return new Period(first.atStartOfDay(zone).toInstant(), next.atStartOfDay(zone).toInstant());
+            return new Period(
+                    first.atStartOfDay(zone).toInstant(),
+                    next.atStartOfDay(zone).toInstant());
         } catch (DateTimeException e) {
             throw Failure.wrongCall("'" + text + "' is not a month such as 2027-01, or a day such as 2027-01-04");
         }
@@ -40,8 +43,10 @@ record Period(Instant from, Instant to) {
         Span whole = new Span(sizesS.get(0), from, to);
         for (int size = sizesS.size() - 1; size > 0; size--) {
             long sizeS = sizesS.get(size);
-            Instant first = Instant.ofEpochSecond(Window.containing(sizeS, from.getEpochSecond() - 1).endS());
-            Instant end = Instant.ofEpochSecond(Window.containing(sizeS, to.getEpochSecond()).startS());
+            Instant first = Instant.ofEpochSecond(
+                    Window.containing(sizeS, from.getEpochSecond() - 1).endS());
+            Instant end = Instant.ofEpochSecond(
+                    Window.containing(sizeS, to.getEpochSecond()).startS());
             if (first.isBefore(end)) {
                 List<Span> tiles = new ArrayList<>(edge(from, first, sizesS));
                 tiles.add(new Span(sizeS, first, end));

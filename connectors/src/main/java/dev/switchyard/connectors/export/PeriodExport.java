@@ -1,8 +1,8 @@
 package dev.switchyard.connectors.export;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.client.api.WindowState;
 import dev.switchyard.client.api.Row;
+import dev.switchyard.client.api.WindowState;
 import dev.switchyard.connectors.Line;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
@@ -92,7 +92,8 @@ final class PeriodExport implements Export {
     private Sums sumOf(String name) {
         Sums sums = new Sums();
         for (Span span : spans) {
-            reads.windowsOf(name, span, part -> Objects.requireNonNull(part.totals()).forEach(sums::add));
+            reads.windowsOf(
+                    name, span, part -> Objects.requireNonNull(part.totals()).forEach(sums::add));
         }
         reads.adjustments(spans, name, sums::add);
         return sums;
@@ -124,13 +125,14 @@ final class PeriodExport implements Export {
     /** Whole, since a node can fail in the middle of a reply. */
     private List<Row> read(Window window, int from, int to, long maxRows) {
         List<Row> read = new ArrayList<>();
-        WindowState state = reads.api().streamWindow(window, Map.of("buckets", from + "-" + (to - 1)), Duration.ZERO, () -> {
-            read.clear();
-            return row -> {
-                read.add(row);
-                requireAtMost(maxRows, read.size());
-            };
-        });
+        WindowState state = reads.api()
+                .streamWindow(window, Map.of("buckets", from + "-" + (to - 1)), Duration.ZERO, () -> {
+                    read.clear();
+                    return row -> {
+                        read.add(row);
+                        requireAtMost(maxRows, read.size());
+                    };
+                });
         if (!state.sealed()) {
             throw Failure.unknown("window " + window + " was sealed, but no longer reads so");
         }
@@ -144,7 +146,8 @@ final class PeriodExport implements Export {
     }
 
     private void write(Writer out, Sums sums) throws IOException {
-        String shared = format.periodPart(spans.get(0).from(), spans.get(spans.size() - 1).to());
+        String shared = format.periodPart(
+                spans.get(0).from(), spans.get(spans.size() - 1).to());
         for (Line line : sums.inOrder()) {
             out.write(shared);
             out.write(format.sumPart(line));

@@ -1,12 +1,11 @@
 package dev.switchyard.connectors.export;
 
-import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.cli.Failure;
-import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Usage;
 import dev.switchyard.client.api.WindowState;
+import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.protocol.Durations;
 import java.time.Duration;
 import java.util.List;
@@ -76,15 +75,16 @@ record Reads(ClusterApi api) {
                 String why = state(unready).isFinal()
                         ? "is not sealed, so late events can still change it"
                         : "is still pending";
-                throw Failure.refused("nothing was exported. Window " + left.window(0) + " " + why
-                        + ": use --wait, or end earlier");
+                throw Failure.refused(
+                        "nothing was exported. Window " + left.window(0) + " " + why + ": use --wait, or end earlier");
             }
             Thread.sleep(RECHECK.toMillis());
         }
     }
 
     private List<Usage.Part> usage(String tenant, Span part) {
-        List<Usage.Part> windows = api.usage(tenant, part.sizeS(), part.from(), part.to()).windows();
+        List<Usage.Part> windows =
+                api.usage(tenant, part.sizeS(), part.from(), part.to()).windows();
         if (windows.size() != part.windows()) {
             throw Failure.unknown("the cluster listed " + windows.size() + " windows of " + part.windows());
         }

@@ -1,7 +1,5 @@
 package dev.switchyard.connectors.export;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchyard.cli.Failure;
 import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.Row;
@@ -45,7 +43,10 @@ final class Sums {
     }
 
     List<Line> inOrder() {
-        return lines.entrySet().stream().sorted(Map.Entry.comparingByKey(ORDER)).map(Map.Entry::getValue).toList();
+        return lines.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(ORDER))
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     private void add(int bucket, Line line) {
@@ -53,12 +54,19 @@ final class Sums {
             throw Failure.refused("meter " + line.meter() + " is a " + line.aggregate()
                     + ", which a period cannot add up: export its windows, with --window");
         }
-        lines.merge(new Key(bucket, line.tenant(), line.meter(), line.aggregate(), line.dimensions()), line, Sums::plus);
+        lines.merge(
+                new Key(bucket, line.tenant(), line.meter(), line.aggregate(), line.dimensions()), line, Sums::plus);
     }
 
     private static Line plus(Line a, Line b) {
         return new Line(
-                a.tenant(), a.meter(), a.aggregate(), a.dimensions(),
-                a.count() + b.count(), a.sum().add(b.sum()), a.withoutValue() + b.withoutValue(), null);
+                a.tenant(),
+                a.meter(),
+                a.aggregate(),
+                a.dimensions(),
+                a.count() + b.count(),
+                a.sum().add(b.sum()),
+                a.withoutValue() + b.withoutValue(),
+                null);
     }
 }

@@ -62,7 +62,12 @@ final class WindowExport implements Export {
         reads.windowsOf(name, span, part -> {
             List<Row> totals = Objects.requireNonNull(part.totals(), "a final window has totals");
             Window window = new Window(span.sizeS(), part.start().getEpochSecond());
-            write(out, new WindowText(window, Reads.state(part), totals.stream().map(format::rowPart).toList()));
+            write(
+                    out,
+                    new WindowText(
+                            window,
+                            Reads.state(part),
+                            totals.stream().map(format::rowPart).toList()));
         });
     }
 

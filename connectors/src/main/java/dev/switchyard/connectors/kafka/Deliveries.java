@@ -53,11 +53,12 @@ final class Deliveries {
         Shipment shipment = new Shipment();
         records.parallelStream().map(KafkaBinding::decode).toList().forEach(shipment::add);
         long size = records.stream()
-                .mapToLong(record -> PollLimit.sizeOf(record.headers(), (long) record.serializedKeySize() + record.serializedValueSize()))
+                .mapToLong(record -> PollLimit.sizeOf(
+                        record.headers(), (long) record.serializedKeySize() + record.serializedValueSize()))
                 .sum();
         CompletableFuture<Shipment.Receipt> done = shipment.send(client)
-                .thenCompose(receipt ->
-                        deadLetters.send(letters(receipt, records)).thenApply(sent -> receipt));
+                .thenCompose(
+                        receipt -> deadLetters.send(letters(receipt, records)).thenApply(sent -> receipt));
         inFlight.add(new Delivery(onSettled, size, System.nanoTime(), done));
         bytes += size;
     }

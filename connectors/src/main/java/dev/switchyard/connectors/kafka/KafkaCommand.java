@@ -71,7 +71,9 @@ public final class KafkaCommand implements Callable<Integer> {
         // Kafka's clients warn at every attempt to reconnect. The source says once what it waits for.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         // It logs an error each time that PollLimit ends a poll. Its real failures are also thrown.
-        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.CompletedFetch", "off");
+        System.getProperties()
+                .putIfAbsent(
+                        "org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.CompletedFetch", "off");
         SwitchyardClient client = Clients.connect(cluster, NEVER, backfill);
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         try {

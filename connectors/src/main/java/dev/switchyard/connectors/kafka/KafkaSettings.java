@@ -1,11 +1,11 @@
 package dev.switchyard.connectors.kafka;
 
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.jspecify.annotations.Nullable;
 import dev.switchyard.cli.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What to read and where to put what is refused.
@@ -44,12 +44,18 @@ public record KafkaSettings(List<String> topics, String deadLetterTopic, Map<Str
 
     Properties forConsumer() {
         Properties settings = over(Map.of(
-                "group.id", group(),
-                "allow.auto.create.topics", "false",
-                "max.poll.records", "20000",
-                "max.partition.fetch.bytes", "" + (4 << 20),
-                "fetch.max.bytes", "" + (16 << 20),
-                "receive.buffer.bytes", "-1"));
+                "group.id",
+                group(),
+                "allow.auto.create.topics",
+                "false",
+                "max.poll.records",
+                "20000",
+                "max.partition.fetch.bytes",
+                "" + (4 << 20),
+                "fetch.max.bytes",
+                "" + (16 << 20),
+                "receive.buffer.bytes",
+                "-1"));
         settings.put(RESET, "none"); // The source resets by itself: any policy of the consumer's can skip records.
         if (!"consumer".equalsIgnoreCase(properties.get("group.protocol"))) {
             // A dead source's events grow late until its session ends. In the newer protocol the brokers decide.

@@ -1,7 +1,5 @@
 package dev.switchyard.connectors.kafka;
 
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.connectors.Outage;
@@ -17,13 +15,14 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,8 +56,7 @@ public final class KafkaSource {
         try {
             Topics.prepare(settings);
             try (DeadLetters deadLetters = new DeadLetters(settings)) {
-                source = new KafkaSource(settings,
-                        new Deliveries(client, deadLetters));
+                source = new KafkaSource(settings, new Deliveries(client, deadLetters));
                 return source.consume(settings.topics(), stop);
             }
         } catch (KafkaException | CompletionException e) {
@@ -116,7 +114,11 @@ public final class KafkaSource {
                 ? truncation.divergentOffsets().get(partition)
                 : null;
         if (divergence != null) {
-            LOG.warn("Kafka truncated {} from offset {} to {}. Going on from there", partition, offset, divergence.offset());
+            LOG.warn(
+                    "Kafka truncated {} from offset {} to {}. Going on from there",
+                    partition,
+                    offset,
+                    divergence.offset());
             consumer.seek(partition, divergence);
         } else {
             LOG.error(

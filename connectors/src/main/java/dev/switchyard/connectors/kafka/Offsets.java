@@ -29,7 +29,8 @@ final class Offsets {
     Runnable track(ConsumerRecords<byte[], byte[]> records) {
         Map<Mark, OffsetAndMetadata> next = new HashMap<>();
         records.nextOffsets()
-                .forEach((partition, offset) -> next.put(assigned.computeIfAbsent(partition, key -> new Mark()), offset));
+                .forEach((partition, offset) ->
+                        next.put(assigned.computeIfAbsent(partition, key -> new Mark()), offset));
         return () -> next.forEach((mark, offset) -> mark.uncommitted = offset);
     }
 

@@ -74,8 +74,8 @@ final class StartingOffsets {
         admin.describeTopics(topics)
                 .allTopicNames()
                 .get()
-                .forEach((topic, about) ->
-                        about.partitions().forEach(part -> partitions.add(new TopicPartition(topic, part.partition()))));
+                .forEach((topic, about) -> about.partitions()
+                        .forEach(part -> partitions.add(new TopicPartition(topic, part.partition()))));
         // The ends stand where no record is new enough for a duration. Read later, they could pass one that is.
         Map<TopicPartition, OffsetAndMetadata> offsets = find(partitions, OffsetSpec.latest());
         if (!(start instanceof OffsetSpec.LatestSpec)) {

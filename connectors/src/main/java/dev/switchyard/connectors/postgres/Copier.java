@@ -1,11 +1,10 @@
 package dev.switchyard.connectors.postgres;
 
-import dev.switchyard.connectors.Csv;
-import dev.switchyard.connectors.AdjustmentPages;
-import java.util.concurrent.atomic.LongAdder;
 import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.Changes.Change;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.connectors.AdjustmentPages;
+import dev.switchyard.connectors.Csv;
 import dev.switchyard.connectors.Line;
 import dev.switchyard.protocol.Durations;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Brings one schema up to date, over connections that its caller opens and closes. */
 final class Copier {
@@ -44,14 +44,16 @@ final class Copier {
         long stored = 0;
         List<Change> page;
         do {
-            page = api.changes(schema.position(Schema.Position.WINDOWS), CHANGES_A_PAGE, wait).changes();
+            page = api.changes(schema.position(Schema.Position.WINDOWS), CHANGES_A_PAGE, wait)
+                    .changes();
             List<Change> wanted = page.stream()
                     .filter(change -> schema.selection().wants(change.window().sizeS(), change.start(), logTime))
                     .toList();
             storeSideBySide(wanted);
             stored += wanted.size();
             if (!page.isEmpty()) {
-                schema.advance(Schema.Position.WINDOWS, page.get(page.size() - 1).position());
+                schema.advance(
+                        Schema.Position.WINDOWS, page.get(page.size() - 1).position());
             }
         } while (page.size() == CHANGES_A_PAGE);
         return stored;
@@ -63,8 +65,9 @@ final class Copier {
         AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), null, page -> {
             page.adjustments().forEach(adjustment -> stage(adjustment, logTime));
             adjustments.finish();
-            stored.add(sql.update("INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
-                    + Staging.LINE_COLUMNS + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING"));
+            stored.add(
+                    sql.update("INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
+                            + Staging.LINE_COLUMNS + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING"));
             schema.advance(Schema.Position.ADJUSTMENTS, page.next());
         });
         return stored.sum();
@@ -75,7 +78,10 @@ final class Copier {
         if (schema.selection().wants(sizeS, adjustment.start(), logTime)) {
             String cells = adjustment.position() + "," + sizeS + "," + adjustment.start() + ","
                     + Staging.cell(adjustment.reason()) + "," + Staging.cell(adjustment.version()) + ","
-                    + adjustment.at() + "," + (adjustment.state() == null ? "" : Csv.quote(adjustment.state().toString()));
+                    + adjustment.at() + ","
+                    + (adjustment.state() == null
+                            ? ""
+                            : Csv.quote(adjustment.state().toString()));
             adjustments.add(cells, Line.of(adjustment));
         }
     }

@@ -1,26 +1,25 @@
 package dev.switchyard.connectors.postgres;
 
-import java.util.Map;
-import java.net.URLEncoder;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.cli.Failure;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.postgresql.Driver;
 
 /** Where a database is, as psql or JDBC spells it. It may hold a password, so it is never printed. */
 public final class DatabaseUrl {
-    private static final Pattern FORM = Pattern.compile(
-            "(?:jdbc:)?postgres(?:ql)?://(?:([^:@/]*)(?::([^/]*))?@)?([^/?@]+)/?([^?]*)(?:\\?(.*))?");
+    private static final Pattern FORM =
+            Pattern.compile("(?:jdbc:)?postgres(?:ql)?://(?:([^:@/]*)(?::([^/]*))?@)?([^/?@]+)/?([^?]*)(?:\\?(.*))?");
 
     private final String jdbcUrl;
     private final Properties properties;

@@ -31,7 +31,13 @@ final class LibpqSettings {
             new Setting("PGTARGETSESSIONATTRS", "target_session_attrs", "targetServerType"));
     /** These would change which server is reached, or how far it is trusted. */
     private static final List<String> REFUSED_VARIABLES = List.of(
-            "PGSERVICE", "PGHOSTADDR", "PGREQUIRESSL", "PGREQUIREPEER", "PGSSLCRL", "PGSSLCRLDIR", "PGSSLCERTMODE",
+            "PGSERVICE",
+            "PGHOSTADDR",
+            "PGREQUIRESSL",
+            "PGREQUIREPEER",
+            "PGSSLCRL",
+            "PGSSLCRLDIR",
+            "PGSSLCERTMODE",
             "PGSSLMINPROTOCOLVERSION");
 
     private static final List<String> WRITABLE = List.of("any", "read-write", "primary", "master", "preferPrimary");
@@ -72,7 +78,8 @@ final class LibpqSettings {
     Properties forDriver() {
         String target = properties.getProperty("targetServerType", "any");
         if (!WRITABLE.contains(target)) {
-            throw Failure.wrongCall("target_session_attrs is '" + target + "', but the sink must write: use read-write");
+            throw Failure.wrongCall(
+                    "target_session_attrs is '" + target + "', but the sink must write: use read-write");
         }
         properties.put("targetServerType", "primary");
         String roots = properties.getProperty("sslrootcert");

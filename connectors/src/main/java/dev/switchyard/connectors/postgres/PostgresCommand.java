@@ -1,11 +1,11 @@
 package dev.switchyard.connectors.postgres;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Text;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +32,8 @@ public final class PostgresCommand implements Callable<Integer> {
     @Option(
             names = "--window",
             paramLabel = "SIZE[=KEEP]",
-            description = "Copy only these sizes, and delete windows older than KEEP, as in 1m=7d,1h. The schema remembers it.")
+            description =
+                    "Copy only these sizes, and delete windows older than KEEP, as in 1m=7d,1h. The schema remembers it.")
     private List<String> windows = new ArrayList<>();
 
     @Option(names = "--once", description = "Stop once caught up.")
@@ -51,6 +52,7 @@ public final class PostgresCommand implements Callable<Integer> {
         PostgresSink.Summary summary = new PostgresSink(cluster.api(), url, schema, chosen).run(!once, interval);
         return out.result(
                 summary,
-                "Stored " + Text.count(summary.changes(), "change") + ", up to position " + summary.position() + ", and " + Text.count(summary.adjustments(), "adjustment") + ".");
+                "Stored " + Text.count(summary.changes(), "change") + ", up to position " + summary.position()
+                        + ", and " + Text.count(summary.adjustments(), "adjustment") + ".");
     }
 }

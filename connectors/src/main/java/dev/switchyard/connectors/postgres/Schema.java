@@ -48,8 +48,9 @@ final class Schema {
         createOrUpgrade();
         String owner = feed("cluster");
         if (!owner.equals(cluster) && !restoredFrom.test(owner)) {
-            throw Failure.refused("schema " + sql.quotedSchema() + " holds another cluster's totals, and this one was not"
-                    + " restored from it: choose another --schema");
+            throw Failure.refused(
+                    "schema " + sql.quotedSchema() + " holds another cluster's totals, and this one was not"
+                            + " restored from it: choose another --schema");
         }
         sql.update("UPDATE feed SET cluster = ? WHERE cluster = ?", cluster, owner);
         selection = chosen == null ? Selection.parse(feed("windows")) : chosen;
@@ -91,15 +92,14 @@ final class Schema {
 
     private boolean pruneOldest(long sizeS, Instant firstKept) {
         // The lock makes a sink that chooses to keep more wait, and then copy this window again.
-        if (sql.query("SELECT 1 FROM feed WHERE windows = ? FOR SHARE", selection.toString()).isEmpty()) {
+        if (sql.query("SELECT 1 FROM feed WHERE windows = ? FOR SHARE", selection.toString())
+                .isEmpty()) {
             throw taken();
         }
         String oldest = sql.query("""
                         SELECT extract(epoch FROM least(
                             (SELECT min(window_start) FROM windows WHERE window_s = ?),
-                            (SELECT min(window_start) FROM adjustments WHERE window_s = ?), ?))::bigint""",
-                        sizeS, sizeS, firstKept)
-                .get(0);
+                            (SELECT min(window_start) FROM adjustments WHERE window_s = ?), ?))::bigint""", sizeS, sizeS, firstKept).get(0);
         long startS = Long.parseLong(oldest);
         if (startS >= firstKept.getEpochSecond()) {
             return false;
@@ -126,7 +126,8 @@ final class Schema {
     private void createOrUpgrade() {
         sql.query("SELECT pg_advisory_xact_lock(?)", SETUP_LOCK);
         // IF NOT EXISTS would need the right to create, even when there is nothing to do.
-        if (sql.query("SELECT 1 WHERE to_regnamespace(?) IS NOT NULL", sql.quotedSchema()).isEmpty()) {
+        if (sql.query("SELECT 1 WHERE to_regnamespace(?) IS NOT NULL", sql.quotedSchema())
+                .isEmpty()) {
             sql.update("CREATE SCHEMA " + sql.quotedSchema());
         }
         if (sql.query("SELECT 1 WHERE to_regclass('feed') IS NOT NULL").isEmpty()) {

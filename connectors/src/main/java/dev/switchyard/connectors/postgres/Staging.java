@@ -41,9 +41,18 @@ final class Staging {
     /** @param ownCells in CSV */
     void add(String ownCells, Line line) {
         buffer.append(ownCells).append(',');
-        buffer.append(cell(line.tenant())).append(',').append(cell(line.meter())).append(',');
-        buffer.append(cell(line.aggregate())).append(',').append(json(line.dimensions())).append(',');
-        buffer.append(line.count()).append(',').append(line.sum().toPlainString()).append(',');
+        buffer.append(cell(line.tenant()))
+                .append(',')
+                .append(cell(line.meter()))
+                .append(',');
+        buffer.append(cell(line.aggregate()))
+                .append(',')
+                .append(json(line.dimensions()))
+                .append(',');
+        buffer.append(line.count())
+                .append(',')
+                .append(line.sum().toPlainString())
+                .append(',');
         buffer.append(line.withoutValue()).append(',').append(line.valueText()).append('\n');
         if (buffer.length() >= BUFFER_CHARS) {
             flush(false);

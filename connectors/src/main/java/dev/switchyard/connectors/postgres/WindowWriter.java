@@ -91,7 +91,9 @@ final class WindowWriter {
                 throw e;
             }
             staging.discard();
-            LOG.error("Window {} is missing or out of date in PostgreSQL: the cluster no longer keeps it", change.window());
+            LOG.error(
+                    "Window {} is missing or out of date in PostgreSQL: the cluster no longer keeps it",
+                    change.window());
             return;
         }
         staging.finish();

@@ -20,8 +20,10 @@ class LibpqSettingsTest {
 
     @Test
     void whatCannotBeHonouredIsRefusedByName() {
-        assertThatThrownBy(() -> new DatabaseUrl(URL + "?sslmod=require", Map.of())).hasMessageContaining("'sslmod'");
-        assertThatThrownBy(() -> new DatabaseUrl(URL, Map.of("PGSSLCRL", "crl.pem"))).hasMessageContaining("PGSSLCRL");
+        assertThatThrownBy(() -> new DatabaseUrl(URL + "?sslmod=require", Map.of()))
+                .hasMessageContaining("'sslmod'");
+        assertThatThrownBy(() -> new DatabaseUrl(URL, Map.of("PGSSLCRL", "crl.pem")))
+                .hasMessageContaining("PGSSLCRL");
         assertThatThrownBy(() -> new DatabaseUrl(URL, Map.of("PGTARGETSESSIONATTRS", "standby")))
                 .hasMessageContaining("target_session_attrs");
     }

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param completeFromS windows that start earlier may lack events that were lost with the cluster before this one
  * @param clusterId of an earlier cluster, unless an old release restored it; null for a backup's own
  */
-public record Era(long timeS, Routing routing, Map<String, Long> committedS, long completeFromS, @Nullable String clusterId) {
+public record Era(
+        long timeS,
+        Routing routing,
+        Map<String, Long> committedS,
+        long completeFromS,
+        @Nullable String clusterId) {
     public Era {
         if (routing.epochs().isEmpty()
                 || !routing.epochs().stream()

@@ -1,13 +1,13 @@
 package dev.switchyard.system.connect;
 
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.cli.local.Ports;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -53,7 +53,8 @@ record Broker(String address, Admin admin, Path dir, Process process) {
                 children.java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "-c", config);
         assertThat(format.waitFor()).isZero();
         String address = "127.0.0.1:" + port;
-        return new Broker(address, Admin.create(Map.of("bootstrap.servers", address)), dir, children.java("kafka.Kafka", config));
+        return new Broker(
+                address, Admin.create(Map.of("bootstrap.servers", address)), dir, children.java("kafka.Kafka", config));
     }
 
     /** The file that holds a small topic's first partition. */

@@ -1,16 +1,17 @@
 package dev.switchyard.system.connect;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
+
 import dev.switchyard.cli.Switchyard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -47,7 +48,8 @@ final class Children implements AfterAllCallback {
     Process start(List<String> command, Map<String, String> environment) throws IOException {
         Path logs = Files.createDirectories(Path.of("target", "connector-logs"));
         Path log = Files.createTempFile(logs, started.size() + "-", ".log");
-        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
+        ProcessBuilder builder =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
         builder.environment().putAll(environment);
         Process process = builder.start();
         started.put(process, log);
@@ -59,7 +61,11 @@ final class Children implements AfterAllCallback {
     }
 
     void signal(Process process, String signal) throws IOException {
-        assertThat(start(List.of("kill", "-" + signal, "" + process.pid())).onExit().join().exitValue()).isZero();
+        assertThat(start(List.of("kill", "-" + signal, "" + process.pid()))
+                        .onExit()
+                        .join()
+                        .exitValue())
+                .isZero();
     }
 
     static void kill(Process process) {

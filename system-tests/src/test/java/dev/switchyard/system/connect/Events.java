@@ -1,10 +1,10 @@
 package dev.switchyard.system.connect;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

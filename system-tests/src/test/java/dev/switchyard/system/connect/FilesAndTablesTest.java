@@ -97,8 +97,10 @@ class FilesAndTablesTest {
 
         assertThat(Files.readString(file))
                 .startsWith("window,start,version,sealed,as_of,tenant,meter,owner,count,sum,"
- + "without_value,aggregate,dimensions,value,adjustment,reason\r\n")
-                .contains(",\"'=cmd|\"\"x\"\",\ny\",\"'-refund\",\"v1\",1,-0.5,0,sum,,,,\r\n", ",1," + HUGE + ",0,sum,,,,\r\n");
+                        + "without_value,aggregate,dimensions,value,adjustment,reason\r\n")
+                .contains(
+                        ",\"'=cmd|\"\"x\"\",\ny\",\"'-refund\",\"v1\",1,-0.5,0,sum,,,,\r\n",
+                        ",1," + HUGE + ",0,sum,,,,\r\n");
         assertThat(export(time, "--format", "jsonl", "--tenant", tenant)
                         .exits(0)
                         .stdout()

@@ -57,12 +57,16 @@ class KafkaRecoveryTest {
         Process first = source("latest", "auto.offset.reset=latest");
         TestCluster.await("the source reads", () -> CHILDREN.output(first).contains("Reading 2 partitions"));
         produce("latest", 0, 60);
-        TestCluster.await("the first partition is settled", () -> broker.committed("latest").stream()
-                .anyMatch(offset -> offset.offset() == 67));
+        TestCluster.await(
+                "the first partition is settled",
+                () -> broker.committed("latest").stream().anyMatch(offset -> offset.offset() == 67));
         stop(first);
 
         produce("latest", 1, 30);
-        broker.admin().createPartitions(Map.of("latest", NewPartitions.increaseTo(3))).all().get();
+        broker.admin()
+                .createPartitions(Map.of("latest", NewPartitions.increaseTo(3)))
+                .all()
+                .get();
         produce("latest", 2, 20);
         Process second = source("latest", "auto.offset.reset=latest");
         TestCluster.await("every record is settled", () -> broker.settled("latest") == 124);
@@ -123,8 +127,13 @@ class KafkaRecoveryTest {
         return CHILDREN.start(Children.javaCommand(
                 List.of("-Xmx128m"),
                 Switchyard.class.getName(),
-                "source", "kafka", "--dir=" + CLUSTER.dir(), "--brokers=" + broker.address(), "--config=" + config,
-                "--topic=" + topic, "--group=" + topic));
+                "source",
+                "kafka",
+                "--dir=" + CLUSTER.dir(),
+                "--brokers=" + broker.address(),
+                "--config=" + config,
+                "--topic=" + topic,
+                "--group=" + topic));
     }
 
     private static String stop(Process source) throws InterruptedException {

@@ -141,7 +141,8 @@ class KafkaSourceTest {
         try {
             produce(record("doubt", Events.json("doubt", "calls", 1, time, 10)));
             produce(record("doubt", Events.json("doubt", "calls", 2, time.minusSeconds(3600), 100)));
-            TestCluster.await("it waits for their verdicts", () -> CHILDREN.output(first).contains("Waiting for verdicts"));
+            TestCluster.await(
+                    "it waits for their verdicts", () -> CHILDREN.output(first).contains("Waiting for verdicts"));
             Children.kill(first);
             assertThat(broker.settled("doubt")).isEqualTo(1);
         } finally {

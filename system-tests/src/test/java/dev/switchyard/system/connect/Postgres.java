@@ -1,6 +1,5 @@
 package dev.switchyard.system.connect;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -18,6 +17,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -125,7 +125,7 @@ final class Postgres implements AutoCloseable {
                                 .map(Path::of),
                         Stream.of(versions).map(version -> version.toPath().resolve("bin")))
                 .filter(folder -> Files.isExecutable(folder.resolve("initdb")))
-.filter(folder -> Files.isExecutable(folder.resolve("pg_basebackup")))
+                .filter(folder -> Files.isExecutable(folder.resolve("pg_basebackup")))
                 .findFirst();
         assumeTrue(found.isPresent(), "no PostgreSQL server is installed (Debian: apt install postgresql)");
         return found.orElseThrow();

@@ -58,14 +58,16 @@ class PostgresSinkTest {
         postgres.sql("""
                 INSERT INTO published.totals (window_s, window_start, tenant, meter, owner, count, sum, meter_sha256, without_value)
                 SELECT window_s, window_start, tenant, 'lost', owner, 9, 9, '', 0 FROM published.totals WHERE tenant = 'published'""");
-        Events.send(CLUSTER, Events.json("published", "calls", 2, time, 10), Events.json("published", "new", 1, time, 5));
+        Events.send(
+                CLUSTER, Events.json("published", "calls", 2, time, 10), Events.json("published", "new", 1, time, 5));
         Events.awaitCurrent(CLUSTER, time);
         sink(CLUSTER, "published").exits(0);
         assertThat(totals("published")).containsExactly("calls 2 11", "new 1 5");
 
         awaitSealed(CLUSTER, time);
         sink(CLUSTER, "published").exits(0);
-        var state = CLUSTER.api().window(Events.window(time), "-", Duration.ZERO).state();
+        var state =
+                CLUSTER.api().window(Events.window(time), "-", Duration.ZERO).state();
         assertThat(postgres.sql("SELECT version || ' ' || extract(epoch FROM as_of)::bigint FROM published.windows"
                         + " WHERE sealed AND window_s = 2 AND window_start = to_timestamp("
                         + Events.window(time).startS() + ")"))
@@ -82,10 +84,20 @@ class PostgresSinkTest {
             statement.execute("LOCK frozen.totals IN SHARE MODE");
             send(CLUSTER, "frozen", 1);
             first = CHILDREN.switchyard(
-                    "sink", "postgres", "--database", postgres.url(), "--schema", "frozen", "--interval=0", "--dir", CLUSTER.dir());
-            TestCluster.await("it is writing the window", () -> !postgres.sql(
-                            "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%INTO totals%'")
-                    .isEmpty());
+                    "sink",
+                    "postgres",
+                    "--database",
+                    postgres.url(),
+                    "--schema",
+                    "frozen",
+                    "--interval=0",
+                    "--dir",
+                    CLUSTER.dir());
+            TestCluster.await(
+                    "it is writing the window",
+                    () -> !postgres.sql(
+                                    "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%INTO totals%'")
+                            .isEmpty());
             CHILDREN.signal(first, "STOP");
         }
 
@@ -102,8 +114,16 @@ class PostgresSinkTest {
     void aDemandForTlsInTheEnvironmentIsNeverAnsweredInPlainText() throws Exception {
         Process sink = CHILDREN.start(
                 Children.javaCommand(
-                        List.of(), Switchyard.class.getName(),
-                        "sink", "postgres", "--once", "--schema=plain", "--database", postgres.url(), "--dir", CLUSTER.dir()),
+                        List.of(),
+                        Switchyard.class.getName(),
+                        "sink",
+                        "postgres",
+                        "--once",
+                        "--schema=plain",
+                        "--database",
+                        postgres.url(),
+                        "--dir",
+                        CLUSTER.dir()),
                 Map.of("PGSSLMODE", "verify-full"));
 
         assertThat(sink.waitFor()).isEqualTo(1);
@@ -117,7 +137,13 @@ class PostgresSinkTest {
             String both = postgres.url().replace("@", "@" + standby.address() + ",");
             send(CLUSTER, "writable", 1);
 
-            CLUSTER.done("sink", "postgres", "--once", "--schema=writable", "--database", both + "?target_session_attrs=read-write");
+            CLUSTER.done(
+                    "sink",
+                    "postgres",
+                    "--once",
+                    "--schema=writable",
+                    "--database",
+                    both + "?target_session_attrs=read-write");
 
             assertThat(totals("writable")).containsExactly("calls 1 1");
         }
@@ -127,12 +153,13 @@ class PostgresSinkTest {
     void tablesOfTheFirstFormatAreUpgradedWithTheirRows() throws IOException {
         Instant time = send(CLUSTER, "old", 1);
         try (InputStream script = DatabaseUrl.class.getResourceAsStream("format-1.sql")) {
-            postgres.sql("CREATE SCHEMA old; SET search_path = old;" + new String(script.readAllBytes(), UTF_8) + """
+            postgres.sql("CREATE SCHEMA old; SET search_path = old;" + new String(script.readAllBytes(), UTF_8)
+                    + """
                     INSERT INTO feed VALUES (1, '%s', 0);
                     INSERT INTO windows VALUES (2, to_timestamp(%d), 1, false, now());
                     INSERT INTO totals VALUES (2, to_timestamp(%2$d), 'old', 'calls', 'v1', 1, 1, sha256('calls')),
-                        (2, to_timestamp(0), 'old', 'expired', 'v1', 3, 4, sha256('expired'))"""
-                            .formatted(CLUSTER.status().clusterId(), Events.window(time).startS()));
+                        (2, to_timestamp(0), 'old', 'expired', 'v1', 3, 4, sha256('expired'))""".formatted(
+                            CLUSTER.status().clusterId(), Events.window(time).startS()));
         }
         Events.send(CLUSTER, Events.json("old", "calls", 2, time, 10));
         Events.awaitCurrent(CLUSTER, time);
@@ -169,7 +196,8 @@ class PostgresSinkTest {
 
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
             assertThat(sink(fresh, "restored").exits(1).stderr()).contains("awaits a restore");
-            Instant complete = Instant.parse(fresh.done("restore", backup).get("complete_from").asText());
+            Instant complete = Instant.parse(
+                    fresh.done("restore", backup).get("complete_from").asText());
             TestCluster.await("windows are complete", () -> Instant.now().isAfter(complete.plusSeconds(4)));
             send(fresh, "restored", 4);
 
@@ -190,14 +218,17 @@ class PostgresSinkTest {
 
     /** Waits for the windows of both sizes. */
     private static void awaitSealed(TestCluster cluster, Instant time) {
-        TestCluster.await("the windows are sealed", () -> cluster.api()
-                .window(Events.window(time.plusSeconds(2)), "-", Duration.ZERO)
-                .state()
-                .sealed());
+        TestCluster.await(
+                "the windows are sealed",
+                () -> cluster.api()
+                        .window(Events.window(time.plusSeconds(2)), "-", Duration.ZERO)
+                        .state()
+                        .sealed());
     }
 
     private static Cli sink(TestCluster cluster, String schema, Object... more) {
-        Stream<Object> command = Stream.of("sink", "postgres", "--once", "--database", postgres.url(), "--schema", schema);
+        Stream<Object> command =
+                Stream.of("sink", "postgres", "--once", "--database", postgres.url(), "--schema", schema);
         return cluster.run(Stream.concat(command, Stream.of(more)).toArray());
     }
 
