@@ -1,19 +1,39 @@
 package dev.switchyard.job;
 
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
-/** The event's tenant's meters. Each call adds 1 to a meter's count and an exact amount to its sum. */
+/**
+ * The event's tenant's meters. Each call adds 1 to a row's count, and an exact amount to its aggregate. An amount has at
+ * most 100 digits on each side of the point.
+ *
+ * <p>A null amount counts in the row's {@code without_value}. So does a zero, once the job has read the {@link
+ * Event#value} of an event that has none.
+ */
 public interface Meters {
+    /** How many different rows, or members of distinct meters, one event may add to. */
+    int MAX_ROWS_PER_EVENT = 1000;
+
     /** Adds the event's own value to its own meter, without decoding either. */
     void addAsSent();
 
-    /** Adds an amount to the event's own meter. */
-    void add(BigDecimal amount);
+    /** Adds an amount to the sum of the event's own meter. */
+    void add(@Nullable BigDecimal amount);
 
-    /** Adds an amount to a named meter. The name has 1 to 1,024 bytes of UTF-8. */
-    void add(String meter, BigDecimal amount);
+    /** Adds an amount to the sum of a named meter. The name has 1 to 1,024 bytes of UTF-8. */
+    void add(String meter, @Nullable BigDecimal amount);
 
     default void add(String meter, long amount) {
         add(meter, BigDecimal.valueOf(amount));
     }
+
+    /** Adds an amount to any meter but a distinct one. */
+    void add(Meter meter, @Nullable BigDecimal amount);
+
+    default void add(Meter meter, long amount) {
+        add(meter, BigDecimal.valueOf(amount));
+    }
+
+    /** Adds a member to a distinct meter. It becomes text, or counts as missing, as a {@link Meter#by dimension} does. */
+    void addDistinct(Meter meter, @Nullable Object member);
 }

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Sends and reads as a user of the HTTP API does, for tests that compare whole replies. */
@@ -17,22 +18,31 @@ record HttpUser(ClusterApi api) {
     /** One event with the value 1.5 for each of so many tenants. */
     static List<Map<String, Object>> events(String id, int tenants, Instant time) {
         return IntStream.range(0, tenants)
-                .mapToObj(i -> Map.<String, Object>of(
-                        "specversion",
-                        "1.0",
-                        "id",
-                        id,
-                        "source",
-                        "test",
-                        "subject",
-                        "tenant-" + i,
-                        "type",
-                        "calls",
-                        "time",
-                        time.toString(),
-                        "data",
-                        Map.of("value", "1.5")))
+                .mapToObj(i -> event(id, "tenant-" + i, "calls", time, Map.of("value", "1.5")))
                 .toList();
+    }
+
+    /** With a fresh id. */
+    static Map<String, Object> event(String tenant, String type, Instant time, Map<String, ?> data) {
+        return event(UUID.randomUUID().toString(), tenant, type, time, data);
+    }
+
+    private static Map<String, Object> event(String id, String tenant, String type, Instant time, Map<String, ?> data) {
+        return Map.of(
+                "specversion",
+                "1.0",
+                "id",
+                id,
+                "source",
+                "test",
+                "subject",
+                tenant,
+                "type",
+                type,
+                "time",
+                time.toString(),
+                "data",
+                data);
     }
 
     /** Sends until every event has a verdict, and returns those. Fails if one is refused. */

@@ -3,6 +3,7 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
@@ -70,6 +71,10 @@ class StoredFormatsTest {
         assertThat(expected.get("sealed")).isNotEmpty();
         expected.get("sealed").forEachEntry((path, recorded) -> {
             JsonNode reply = user.get(path);
+            reply.findParents("without_value")
+                    .forEach(row -> assertThat(
+                                    ((ObjectNode) row).remove("without_value").asInt())
+                            .isZero());
             recorded.forEachEntry((field, value) ->
                     assertThat(reply.get(field)).as("%s of %s", field, path).isEqualTo(value));
         });

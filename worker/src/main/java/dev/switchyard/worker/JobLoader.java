@@ -14,8 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes configured instances of a build's job. A jar sees the JDK, the job API and its own libraries, and not ours. */
 final class JobLoader {
+    /** Of the jar's class loader, which stack traces show. */
+    static final String NAME = "job";
+
     private final Supplier<Job> instances;
     private final Map<String, String> settings;
+    private volatile @Nullable IllegalStateException lateUse;
 
     JobLoader(@Nullable String jar, Map<String, String> settings) throws MalformedURLException {
         this.settings = Map.copyOf(settings);
@@ -26,11 +30,22 @@ final class JobLoader {
         Job job = instances.get();
         Thread.currentThread().setContextClassLoader(job.getClass().getClassLoader());
         job.configure(settings);
-        return job;
+        return job instanceof StockJob ? job : new UserJob(job, late -> lateUse = late);
+    }
+
+    /**
+     * Throws for good once the job has used an event too late. A replay would outrun the job's other thread, and commit
+     * totals that lack its additions.
+     */
+    void requireNoLateUse() {
+        IllegalStateException late = lateUse;
+        if (late != null) {
+            throw late;
+        }
     }
 
     private static Supplier<Job> provider(Path jar) throws MalformedURLException {
-        ClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, new ApiOnly());
+        ClassLoader loader = new URLClassLoader(NAME, new URL[] {jar.toUri().toURL()}, new ApiOnly());
         List<ServiceLoader.Provider<Job>> jobs =
                 ServiceLoader.load(Job.class, loader).stream().toList();
         if (jobs.size() != 1) {

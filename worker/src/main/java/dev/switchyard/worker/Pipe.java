@@ -8,6 +8,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.StreamCorruptedException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class Pipe {
     /** Set in a message's kind if its body is in the {@link SharedBuffer}, and only its place follows. */
     private static final int SHARED = 0x80;
 
+    private static final String GARBLED = "something else wrote to the pipe";
     private static final Kind[] KINDS = Kind.values();
 
     public enum Kind {
@@ -35,6 +37,8 @@ public final class Pipe {
         CREDIT,
         /** From the worker: the run is over, because of this event. */
         STUCK,
+        /** From the worker: why it is about to end, or nothing if it has just blamed an event. */
+        LAST_WORDS,
         /** From the worker, every second: how busy it is, in thousandths. */
         BEAT,
         /** To the worker, which sends it back when the run has finished the entries before it. */
@@ -65,15 +69,24 @@ public final class Pipe {
 
     /** For one thread. Throws once the other side is gone. */
     public Message read() throws IOException {
+        return read(Integer.MAX_VALUE);
+    }
+
+    /** For a node, which must not take a length on trust: a job can write to its process's output. */
+    public Message read(int maxBodyBytes) throws IOException {
         int head = in.readUnsignedByte();
         int kind = head & ~SHARED;
         SharedBuffer buffer = head == kind ? null : incoming;
         if (kind >= KINDS.length || (head != kind && buffer == null)) {
-            throw new IOException("something else wrote to the pipe");
+            throw new StreamCorruptedException(GARBLED);
         }
         long attempt = in.readLong();
         long number = in.readLong();
-        byte[] body = new byte[in.readInt()];
+        int length = in.readInt();
+        if (length < 0 || length > maxBodyBytes) {
+            throw new StreamCorruptedException(GARBLED);
+        }
+        byte[] body = new byte[length];
         if (buffer == null) {
             in.readFully(body);
         } else {

@@ -9,6 +9,8 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -69,13 +71,14 @@ final class Runner implements Runnable {
                 }
             }
         } catch (InterruptedException e) {
-            throw new IllegalStateException("the job interrupted its thread", e);
+            throw new IllegalStateException("one of the job's threads interrupted the worker's", e);
         }
     }
 
     private void open(Bodies.Open open) {
         Task task = open.task();
         Consumer<Commit> commits = commit -> {
+            jobs.requireNoLateUse();
             Encoder body = new Encoder(commit.bytes());
             commit.write(body);
             out.accept(new Message(Kind.COMMIT, task.attempt(), 0, body.bytes()));
@@ -98,9 +101,14 @@ final class Runner implements Runnable {
             run.computation.apply(entry.number(), entry.body());
         } catch (Throwable e) {
             WorkerMain.freeReserveOn(e);
-            if (!reportStuck(describe(e)) || e instanceof OutOfMemoryError) {
+            if (!reportStuck(describe(e))) {
+                send(run, WorkerReport.Stuck.withoutEvent(run.task.partition(), Instant.now(), describe(e)));
+            }
+            if (e instanceof OutOfMemoryError) {
+                out.accept(WorkerMain.BLAMED);
                 throw e;
             }
+            Thread.interrupted(); // The job may have left it set, and the other runs are not to blame.
             runs.remove(entry.attempt());
         } finally {
             running = null;
@@ -121,8 +129,12 @@ final class Runner implements Runnable {
         }
         WorkerReport.Stuck stuck = new WorkerReport.Stuck(
                 run.task.partition(), event.tenant(), event.meter(), event.source(), event.id(), event.time(), error);
-        out.accept(new Message(Kind.STUCK, run.task.attempt(), 0, Bodies.encode(stuck)));
+        send(run, stuck);
         return true;
+    }
+
+    private void send(Run run, WorkerReport.Stuck stuck) {
+        out.accept(new Message(Kind.STUCK, run.task.attempt(), 0, Bodies.encode(stuck)));
     }
 
     boolean isBusy() {
@@ -140,9 +152,17 @@ final class Runner implements Runnable {
         return stillFor;
     }
 
+    /** The first place in the job's own jar, if there is one. */
+    private static StackTraceElement whereInJob(StackTraceElement[] trace) {
+        return Arrays.stream(trace)
+                .filter(frame -> JobLoader.NAME.equals(frame.getClassLoaderName()))
+                .findFirst()
+                .orElse(trace[0]);
+    }
+
     static String describe(Throwable error) {
         StackTraceElement[] trace = error.getStackTrace();
-        String text = error + (trace.length == 0 ? "" : " at " + trace[0]);
+        String text = error + (trace.length == 0 ? "" : " at " + whereInJob(trace));
         return text.substring(0, Math.min(text.length(), ERROR_CHARS));
     }
 }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The process that runs one lane's job for a node. It holds nothing that cannot be computed again, and dies with the node. */
 public final class WorkerMain {
+    /** Says that the process ends because of the run that it has just reported, and no other. */
+    static final Message BLAMED = new Message(Kind.LAST_WORDS, 0, 0, Bytes.EMPTY);
+
     private static final int MAX_THREADS = 8;
     private static final int LOOKS_PER_SECOND = 20;
     private static final int HANG_AFTER_S = 10;
@@ -45,18 +48,22 @@ public final class WorkerMain {
 
     public static void main(String[] args) {
         Pipe pipe = new Pipe(new FileInputStream(FileDescriptor.in), new FileOutputStream(FileDescriptor.out));
+        WorkerMain worker = new WorkerMain(pipe);
         // A job that prints or reads must not touch the pipe.
         System.setOut(System.err);
         System.setIn(InputStream.nullInputStream());
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
             try {
-                System.err.println("The worker stops: " + Runner.describe(error));
+                freeReserveOn(error);
+                String why = "the thread " + thread.getName() + " threw " + Runner.describe(error);
+                System.err.println("The worker stops: " + why);
+                worker.send(new Message(Kind.LAST_WORDS, 0, 0, Bytes.utf8(why)));
             } finally {
                 Runtime.getRuntime().halt(1);
             }
         });
         try {
-            new WorkerMain(pipe).serve();
+            worker.serve();
         } catch (IOException nodeIsGone) {
             Runtime.getRuntime().halt(0);
         }
@@ -105,7 +112,7 @@ public final class WorkerMain {
             new Thread(runner, "job-" + i).start();
         }
         Runtime.getRuntime()
-                .addShutdownHook(new Thread(() -> runners.forEach(runner -> runner.reportStuck("the process exited"))));
+                .addShutdownHook(new Thread(() -> runners.forEach(runner -> blame(runner, "the process exited"))));
         Executors.newSingleThreadScheduledExecutor()
                 .scheduleWithFixedDelay(this::watch, 0, 1000 / LOOKS_PER_SECOND, TimeUnit.MILLISECONDS);
         try {
@@ -135,7 +142,7 @@ public final class WorkerMain {
             Runner runner = runners.get(i);
             busyLooks[i][second] += runner.isBusy() ? 1 : 0;
             if (runner.look() >= HANG_AFTER_S * LOOKS_PER_SECOND) {
-                runner.reportStuck("the job did not return within " + HANG_AFTER_S + " s");
+                blame(runner, "the job did not return within " + HANG_AFTER_S + " s");
                 Runtime.getRuntime().halt(1);
             }
         }
@@ -146,6 +153,12 @@ public final class WorkerMain {
                     .orElse(0);
             send(new Message(Kind.BEAT, 0, 1000L * most / (BUSY_OVER_S * LOOKS_PER_SECOND), Bytes.EMPTY));
             Arrays.stream(busyLooks).forEach(seconds -> seconds[(second + 1) % BUSY_OVER_S] = 0);
+        }
+    }
+
+    private void blame(Runner runner, String error) {
+        if (runner.reportStuck(error)) {
+            send(BLAMED);
         }
     }
 

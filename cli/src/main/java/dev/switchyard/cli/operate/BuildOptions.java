@@ -1,6 +1,7 @@
 package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.core.worker.MeterDefinitions;
 import dev.switchyard.job.Job;
 import dev.switchyard.server.control.ControlClient;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Option;
 /** The code and settings of a job version. */
 final class BuildOptions {
     private static final String SERVICE_FILE = "META-INF/services/" + Job.class.getName();
+    private static final long MAX_METERS_BYTES = 1 << 20;
 
     @Option(names = "--jar", paramLabel = "FILE", description = "The job's jar.")
     private @Nullable Path jar;
@@ -23,12 +25,35 @@ final class BuildOptions {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for the job. May be repeated.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(
+            names = "--meters",
+            paramLabel = "FILE",
+            description = "A JSON list of meter definitions for the stock job.")
+    private @Nullable Path meters;
+
     Map<String, String> settings() {
-        return settings;
+        Map<String, String> all = new LinkedHashMap<>(settings);
+        if (meters != null && (jar != null || all.put(MeterDefinitions.SETTING, readMeters(meters)) != null)) {
+            throw Failure.wrongCall("--meters goes with neither --jar nor --set meters=");
+        }
+        return all;
+    }
+
+    private static String readMeters(Path file) {
+        try {
+            if (!Files.isRegularFile(file) || Files.size(file) > MAX_METERS_BYTES) {
+                throw Failure.wrongCall(file + " is not a file of at most 1 MiB");
+            }
+            return MeterDefinitions.normalized(Files.readString(file));
+        } catch (IOException e) {
+            throw Failure.wrongCall(file + " cannot be read as UTF-8: " + e);
+        } catch (IllegalArgumentException e) {
+            throw Failure.wrongCall(file + ": " + e.getMessage());
+        }
     }
 
     boolean isEmpty() {
-        return jar == null && settings.isEmpty();
+        return jar == null && meters == null && settings.isEmpty();
     }
 
     /** Stores the jar in the cluster and returns its hash; null if no jar was given. */

@@ -165,22 +165,27 @@ final class StatusText {
         WorkerReport.Stuck event = stuck.event();
         return """
 
-                %s is STUCK in partition %d on %s. %s
-                  Event: tenant %s, meter %s, source %s, id %s, time %s
-                  Error: %s
+                %s is STUCK%s on %s. %s
+                %s  Error: %s
                   Fix:   %s
                 """.formatted(
                         stuck.version(),
-                        event.partition(),
+                        event.hasEvent() ? " in partition " + event.partition() : "",
                         stuck.node(),
                         stuck.shadow() ? "It is a shadow, so no window waits." : "Its windows stay pending.",
+                        event.hasEvent() ? eventLine(event) : "",
+                        Text.line(event.error()),
+                        Text.line(stuck.fix()));
+    }
+
+    private static String eventLine(WorkerReport.Stuck event) {
+        return "  Event: tenant %s, meter %s, source %s, id %s, time %s\n"
+                .formatted(
                         Text.json(event.tenant()),
                         Text.json(event.meter()),
                         Text.json(event.source()),
                         Text.json(event.id()),
-                        event.time(),
-                        Text.line(event.error()),
-                        Text.line(stuck.fix()));
+                        event.time());
     }
 
     static String word(Enum<?> value) {

@@ -111,14 +111,7 @@ final class Guard {
         WorkerReport base = census.worker(Lane.owner(ramp.from()), node, nowMs);
         int crashes = newCrashes(node, report) - (base == null ? 0 : newCrashes(node, base));
         if (!report.stuck().isEmpty() && lasted("stuck " + lane + node, 0, nowMs) >= STUCK_FOR_MS) {
-            WorkerReport.Stuck stuck = report.stuck().get(0);
-            return Optional.of("%s fails on event %s of tenant %s in partition %d: %s"
-                    .formatted(
-                            lane,
-                            stuck.id(),
-                            stuck.tenant(),
-                            stuck.partition(),
-                            stuck.error().lines().findFirst().orElse("")));
+            return Optional.of(lane + " " + report.stuck().get(0).inOneLine());
         }
         if (crashes > MAX_CRASHES) {
             return Optional.of("%s's worker died or hung %d times on %s".formatted(lane, crashes, node));

@@ -13,6 +13,7 @@ import java.util.List;
  * @param fromS the tick before
  * @param attempt names the worker's run, since chunks of two runs must never mix
  * @param chunk counts from 0
+ * @param checked whether a node has read all its rows; releases before 0.3 logged commits unread
  */
 public record Commit(
         Lane lane,
@@ -23,28 +24,65 @@ public record Commit(
         long attempt,
         int chunk,
         boolean last,
-        List<Block> blocks) {
+        List<Block> blocks,
+        boolean checked) {
+    private static final int LAST = 1;
+    private static final int CHECKED = 2;
+
     /** Rows of one smallest window. They also count in each larger window around it that the same version owns. */
     public record Block(long windowStartS, Bytes rows) {}
+
+    /** As a worker makes it. */
+    public Commit(
+            Lane lane,
+            int partition,
+            long fromS,
+            long toS,
+            String build,
+            long attempt,
+            int chunk,
+            boolean last,
+            List<Block> blocks) {
+        this(lane, partition, fromS, toS, build, attempt, chunk, last, blocks, false);
+    }
+
+    public Commit asChecked() {
+        return new Commit(lane, partition, fromS, toS, build, attempt, chunk, last, blocks, true);
+    }
+
+    /** Whether adding its rows to a table will succeed. */
+    public boolean applies() {
+        return checked || blocks.stream().allMatch(block -> RowCheck.applies(block.rows));
+    }
 
     public void write(Encoder out) {
         lane.write(out).putVarint(partition);
         out.putVarint(fromS).putVarint(toS).putString(build);
-        out.putFixed(attempt).putVarint(chunk).putBoolean(last);
+        out.putFixed(attempt).putVarint(chunk).putByte((last ? LAST : 0) | (checked ? CHECKED : 0));
         out.putList(blocks, block -> out.putVarint(block.windowStartS).putBytes(block.rows));
     }
 
     public static Commit read(Decoder in) {
+        Lane lane = Lane.read(in);
+        int partition = in.getInt();
+        long fromS = in.getVarint();
+        long toS = in.getVarint();
+        String build = in.getString();
+        long attempt = in.getFixed();
+        int chunk = in.getInt();
+        int flags = in.getByte();
+        List<Block> blocks = in.getList(block -> new Block(block.getVarint(), block.getBytes()));
         return new Commit(
-                Lane.read(in),
-                in.getInt(),
-                in.getVarint(),
-                in.getVarint(),
-                in.getString(),
-                in.getFixed(),
-                in.getInt(),
-                in.getBoolean(),
-                in.getList(block -> new Block(block.getVarint(), block.getBytes())));
+                lane,
+                partition,
+                fromS,
+                toS,
+                build,
+                attempt,
+                chunk,
+                (flags & LAST) != 0,
+                blocks,
+                (flags & CHECKED) != 0);
     }
 
     /** Roughly its encoded size. */

@@ -63,6 +63,7 @@ public final class Computation implements LogReader.Listener {
 
     private final int[] chosen = new int[BlockReader.MAX_STRETCH];
     private final int[] chosenSeries = new int[BlockReader.MAX_STRETCH];
+    private final RowAllowance allowance = new RowAllowance();
     private @Nullable BlockReader current;
 
     public Computation(
@@ -115,10 +116,11 @@ public final class Computation implements LogReader.Listener {
         Open usual = wereParked ? windowOf(event) : open(reader.timeS());
         long[] share = usual.share.words();
         EventView view = new EventView(event);
-        MeterSink meters = new MeterSink(event, usual.tally);
+        MeterSink meters = new MeterSink(event, usual.tally, allowance);
         for (; found > 0; found = event.nextStretch()) {
             int count = choose(event, found, usual, share);
             usual.tally.prefetch(chosenSeries, count);
+            allowance.earn(count);
             current = event;
             processChosen(event, count, usual, view, meters);
             current = null;
@@ -154,6 +156,7 @@ public final class Computation implements LogReader.Listener {
                 meters.addTo(other.tally);
             }
             job.process(view, meters);
+            meters.endEvent();
         }
     }
 
@@ -194,6 +197,9 @@ public final class Computation implements LogReader.Listener {
             commit.finish();
         }
         due.clear();
+        if (flush) {
+            allowance.reset();
+        }
         Arrays.fill(recent, null);
     }
 }

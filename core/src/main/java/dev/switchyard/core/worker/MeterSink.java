@@ -1,31 +1,46 @@
 package dev.switchyard.core.worker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.RowState;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
+import dev.switchyard.job.internal.Labels;
+import dev.switchyard.job.internal.Rules;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.EventFormat;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a job's additions for the event at which a reader stands. */
 final class MeterSink implements Meters {
-    /** Digits that a job's amount may have on each side of the point. */
-    private static final int MAX_DIGITS = 100;
-
     private final BlockReader event;
+    private final RowAllowance allowance;
     private final Amount amount = new Amount();
+    private final RowState state = new RowState();
+    private final Encoder key = new Encoder();
     private final Encoder series = new Encoder();
     private Tally tally;
+    private int newRows;
 
-    MeterSink(BlockReader event, Tally tally) {
+    MeterSink(BlockReader event, Tally tally, RowAllowance allowance) {
         this.event = event;
         this.tally = tally;
+        this.allowance = allowance;
     }
 
     void addTo(Tally window) {
         tally = window;
+    }
+
+    /** Limits are checked once the job has returned, so that it cannot catch the exception and lose additions. */
+    void endEvent() {
+        if (newRows > 0) {
+            Rules.rowsOfOneEvent(newRows);
+            allowance.take(newRows);
+            newRows = 0;
+        }
     }
 
     @Override
@@ -34,26 +49,50 @@ final class MeterSink implements Meters {
     }
 
     @Override
-    public void add(BigDecimal value) {
+    public void add(@Nullable BigDecimal value) {
         tally.add(event.seriesNames(), event.series(), checked(value));
     }
 
     @Override
-    public void add(String meter, BigDecimal value) {
-        byte[] name = meter.getBytes(UTF_8);
-        if (name.length == 0 || name.length > EventFormat.MAX_NAME_BYTES) {
-            throw new IllegalArgumentException("a meter's name has 1 to " + EventFormat.MAX_NAME_BYTES + " bytes");
-        }
-        series.truncate(0);
-        series.putBytes(event.tenantBytes()).putBytes(name, 0, name.length);
-        tally.byName.add(series.array(), 0, series.size(), 1, checked(value));
+    public void add(String meter, @Nullable BigDecimal value) {
+        beginSeries().putString(Labels.name("a meter", meter));
+        addToSeries(state.set(1, checked(value)));
     }
 
-    private Amount checked(BigDecimal value) {
-        if (!amount.set(value).fits(MAX_DIGITS)) {
-            throw new IllegalArgumentException(
-                    "an amount may have " + MAX_DIGITS + " digits on each side of the point");
-        }
-        return amount;
+    @Override
+    public void add(Meter meter, @Nullable BigDecimal value) {
+        Rules.takesMembers(meter, false);
+        state.set(1, checked(value));
+        add(meter, null, meter.aggregate() == Aggregate.LATEST && value != null ? state.at(event.timeNanos()) : state);
+    }
+
+    @Override
+    public void addDistinct(Meter meter, @Nullable Object member) {
+        Rules.takesMembers(meter, true);
+        String text = Labels.value(member);
+        add(meter, text, state.set(1, text == null ? amount.setAbsent() : amount.set(0, 0)));
+    }
+
+    private void add(Meter meter, @Nullable String member, RowState added) {
+        RowKey name = new RowKey(meter.name(), meter.aggregate(), meter.dimensions(), member);
+        key.truncate(0);
+        beginSeries().putBytes(name.write(key).bytes());
+        addToSeries(added.declared(
+                meter.aggregate() == Aggregate.SUM && meter.dimensions().isEmpty()));
+    }
+
+    private Encoder beginSeries() {
+        series.truncate(0);
+        return series.putBytes(event.tenantBytes());
+    }
+
+    private void addToSeries(RowState added) {
+        int before = tally.byName.size();
+        tally.byName.add(series.array(), 0, series.size(), added);
+        newRows += tally.byName.size() - before;
+    }
+
+    private Amount checked(@Nullable BigDecimal value) {
+        return value == null ? amount.setAbsent() : amount.set(Rules.amount(value));
     }
 }

@@ -5,20 +5,28 @@ import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Amount;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Counts and sums each tenant's meters. The setting {@code scale} multiplies each value, as a change of unit would. */
+/**
+ * Counts and sums each tenant's meters. The setting {@code meters} defines other meters for some types of event, and
+ * {@code scale} multiplies each amount, as a change of unit would.
+ */
 public final class StockJob implements Job {
     private @Nullable BigDecimal scale;
+    private Map<String, List<MeterDefinition>> definitions = Map.of();
 
     @Override
     public void configure(Map<String, String> settings) {
         settings.forEach((name, value) -> {
-            if (!name.equals("scale")) {
-                throw new IllegalArgumentException("the stock job has no setting '" + name + "', only 'scale'");
+            switch (name) {
+                case "scale" -> scale = parseScale(value);
+                case MeterDefinitions.SETTING -> definitions = MeterDefinitions.byType(value);
+                default ->
+                    throw new IllegalArgumentException(
+                            "the stock job has no setting '" + name + "', only 'scale' and 'meters'");
             }
-            scale = parseScale(value);
         });
     }
 
@@ -36,7 +44,11 @@ public final class StockJob implements Job {
 
     @Override
     public void process(Event event, Meters meters) {
-        if (scale == null || !event.hasValue()) {
+        List<MeterDefinition> defined = definitions.isEmpty() ? null : definitions.get(event.meter());
+        if (defined != null) {
+            Map<String, @Nullable Object> data = event.data();
+            defined.forEach(definition -> definition.addTo(meters, data, scale));
+        } else if (scale == null || !event.hasValue()) {
             meters.addAsSent();
         } else {
             meters.add(event.value().multiply(scale));

@@ -22,7 +22,22 @@ public record WorkerReport(
         int crashes,
         List<Stuck> stuck,
         double busyShare) {
-    /** An event on which the job throws, hangs or runs out of memory. */
+    /** An event on which the job throws, hangs or runs out of memory. Its names are empty if no event is known. */
     public record Stuck(
-            int partition, String tenant, String meter, String source, String id, Instant time, String error) {}
+            int partition, String tenant, String meter, String source, String id, Instant time, String error) {
+        /** For a failure outside any event, which was noticed at this time. */
+        public static Stuck withoutEvent(int partition, Instant time, String error) {
+            return new Stuck(partition, "", "", "", "", time, error);
+        }
+
+        public boolean hasEvent() {
+            return !id.isEmpty();
+        }
+
+        /** To follow the name of what is stuck. */
+        public String inOneLine() {
+            String where = hasEvent() ? " on event " + id + " of tenant " + tenant + " in partition " + partition : "";
+            return "fails" + where + ": " + error.lines().findFirst().orElse("");
+        }
+    }
 }

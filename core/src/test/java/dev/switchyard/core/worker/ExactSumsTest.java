@@ -1,25 +1,14 @@
 package dev.switchyard.core.worker;
 
-import static dev.switchyard.core.RandomEvents.NOW_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
-import dev.switchyard.core.block.BlockWriter;
-import dev.switchyard.core.block.EventBlock;
-import dev.switchyard.core.partition.Backfill;
-import dev.switchyard.core.partition.Checkpoint;
-import dev.switchyard.core.partition.Fingerprints;
-import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
-import dev.switchyard.core.timeline.Advance;
-import dev.switchyard.core.timeline.Epoch;
-import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Settings;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -49,32 +38,16 @@ class ExactSumsTest {
     @ParameterizedTest
     @CsvSource({"60, 2, 1", "60, 2, 0.001", "2, 0, 1", "2, 9, 1", "2, 9, 1e20"})
     void commitsAddUpToTheEventsWhileNamesGrowAndAreRenumbered(long sizeS, long graceS, BigDecimal scale) {
-        Settings settings = new Settings(List.of(sizeS), 900, 0, graceS, 1, 1, 20);
         Job job = new StockJob();
         job.configure(scale.compareTo(BigDecimal.ONE) == 0 ? Map.of() : Map.of("scale", scale.toString()));
-        Task task = new Task(Lane.owner("v1"), 0, 0, 0, null);
-        Computation computation = new Computation(
-                settings,
-                task,
-                Checkpoint.START,
-                job,
-                "b",
-                300,
-                commit -> commit.blocks().forEach(block -> table.addAll(block.rows())));
-        computation.apply(0, new PartitionEntry.Barrier(0).encode());
-        BlockWriter writer = new BlockWriter(RandomEvents.KEY);
-        for (int second = 0; second <= 20; second++) {
-            List<Sample> sent = second == 0 ? List.of() : events.next(1000, second * second, 1);
+        JobRun run = new JobRun(job, sizeS, graceS);
+        for (int second = 1; second <= 20; second++) {
+            List<Sample> sent = events.next(1000, second * second, 1);
             sent.forEach(event ->
                     expect(event.tenant() + event.meter(), event.valueOrZero().multiply(scale)));
-            EventBlock block = RandomEvents.block(writer, sent, second % 8 == 7, new Fingerprints());
-            Advance tick = second == 0
-                    ? new Advance(0, 0, List.of(Epoch.first("v1")), new long[] {NOW_S})
-                    : new Advance(NOW_S + second - 1, 1, List.of(), new long[] {NOW_S + second});
-            computation.apply(
-                    1 + second,
-                    new PartitionEntry.Batch(0, second, 0, 0, tick, List.of(), block, Backfill.NONE).encode());
+            run.second(sent);
         }
+        run.commits.forEach(commit -> commit.blocks().forEach(block -> table.addAll(block.rows())));
         assertThat(rowsOf(table)).isEqualTo(right);
     }
 

@@ -1,57 +1,62 @@
 package dev.switchyard.job.testing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
+import dev.switchyard.job.internal.JobCall;
+import dev.switchyard.job.internal.Labels;
+import dev.switchyard.job.internal.Rules;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Records what a job adds for one event. */
 final class Additions implements Meters {
-    private static final int MAX_METER_BYTES = 1024;
-
     private final Event event;
-    private final List<MeterTotal> added = new ArrayList<>();
+    private final List<Addition> added = new ArrayList<>();
 
     private Additions(Event event) {
         this.event = event;
     }
 
-    static List<MeterTotal> of(Job job, Event event) {
+    static List<Addition> of(Job job, Event event) {
         Additions additions = new Additions(event);
-        job.process(event, additions);
-        return merge(additions.added);
-    }
-
-    /** One total for each tenant and meter, sorted by them. */
-    static List<MeterTotal> merge(List<MeterTotal> additions) {
-        Map<MeterTotal, MeterTotal> totals =
-                new TreeMap<>(Comparator.comparing(MeterTotal::tenant).thenComparing(MeterTotal::meter));
-        additions.forEach(addition -> totals.merge(addition, addition, MeterTotal::plus));
-        return List.copyOf(totals.values());
+        JobCall.run(job, event, additions, thrownToTheJob -> {});
+        Rules.rowsOfOneEvent((int) additions.added.stream()
+                .map(each -> Arrays.asList(each.meter(), each.member()))
+                .distinct()
+                .count());
+        return additions.added;
     }
 
     @Override
     public void addAsSent() {
-        add(event.value());
+        add(event.hasValue() ? event.value() : null);
     }
 
     @Override
-    public void add(BigDecimal amount) {
+    public void add(@Nullable BigDecimal amount) {
         add(event.meter(), amount);
     }
 
     @Override
-    public void add(String meter, BigDecimal amount) {
-        if (meter.isEmpty() || meter.getBytes(UTF_8).length > MAX_METER_BYTES) {
-            throw new IllegalArgumentException("a meter's name must have 1 to " + MAX_METER_BYTES + " bytes");
-        }
-        added.add(new MeterTotal(event.tenant(), meter, 1, amount));
+    public void add(String meter, @Nullable BigDecimal amount) {
+        add(Meter.sum(meter), amount);
+    }
+
+    @Override
+    public void add(Meter meter, @Nullable BigDecimal amount) {
+        Rules.takesMembers(meter, false);
+        added.add(
+                new Addition(event.tenant(), meter, event.time(), amount == null ? null : Rules.amount(amount), null));
+    }
+
+    @Override
+    public void addDistinct(Meter meter, @Nullable Object member) {
+        Rules.takesMembers(meter, true);
+        added.add(new Addition(event.tenant(), meter, event.time(), null, Labels.value(member)));
     }
 }

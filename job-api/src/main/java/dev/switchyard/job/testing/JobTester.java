@@ -53,14 +53,14 @@ public final class JobTester {
     /** The totals of a window with these accepted events, by tenant and meter. What the job throws is passed on. */
     public List<MeterTotal> run(List<? extends Event> events) {
         Job job = start();
-        List<MeterTotal> all = new ArrayList<>();
+        List<Addition> all = new ArrayList<>();
         for (Event event : events) {
-            List<MeterTotal> added = Additions.of(job, event);
+            List<Addition> added = Additions.of(job, event);
             requireSame(event, added, Additions.of(job, event));
             requireSame(event, added, Additions.of(start(), event));
             all.addAll(added);
         }
-        return Additions.merge(all);
+        return Addition.totals(all);
     }
 
     private Job start() {
@@ -69,7 +69,9 @@ public final class JobTester {
         return job;
     }
 
-    private static void requireSame(Event event, List<MeterTotal> first, List<MeterTotal> again) {
+    private static void requireSame(Event event, List<Addition> added, List<Addition> replayed) {
+        List<MeterTotal> first = Addition.totals(added);
+        List<MeterTotal> again = Addition.totals(replayed);
         if (!first.equals(again)) {
             throw new AssertionError("the job depends on more than the event and its settings: for " + event
                     + " it added " + first + ", and on a replay " + again);

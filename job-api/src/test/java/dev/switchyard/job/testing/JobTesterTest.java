@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.job.Job;
+import dev.switchyard.job.Meter;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class JobTesterTest {
@@ -22,7 +25,7 @@ class JobTesterTest {
                         .run(TestEvent.of("b", "gb", "0.1"), TestEvent.of("b", "gb", "0.20"), TestEvent.of("a", "gb")))
                 .containsExactly(
                         MeterTotal.of("a", "calls", 1, "1"),
-                        MeterTotal.of("a", "gb", 1, "0"),
+                        MeterTotal.of("a", "gb", 1, "0").withoutValue(1),
                         MeterTotal.of("b", "calls", 2, "2"),
                         MeterTotal.of("b", "gb", 2, "0.3"));
     }
@@ -53,6 +56,67 @@ class JobTesterTest {
         Job byRegion = (event, meters) -> meters.add(event.meter() + "/" + event.attribute("region"), event.value());
         assertThat(JobTester.of(() -> byRegion).run(TestEvent.of("a", "gb", 2).withAttribute("region", "eu")))
                 .containsExactly(MeterTotal.of("a", "gb/eu", 1, "2"));
+    }
+
+    @Test
+    void everyAggregateHasARowForEachValueOfItsDimensions() {
+        Job job = (event, meters) -> {
+            Object region = event.data().get("region");
+            meters.add(Meter.max("peak").by("region", region), event.value());
+            meters.add(Meter.min("least"), event.value());
+            meters.add(Meter.latest("now"), event.value());
+            meters.addDistinct(Meter.distinct("regions"), region);
+        };
+        Instant later = Instant.ofEpochSecond(1);
+        assertThat(JobTester.of(() -> job)
+                        .run(
+                                TestEvent.of("a", "vms", 4)
+                                        .withData("region", "eu")
+                                        .withTime(later),
+                                TestEvent.of("a", "vms", 3)
+                                        .withData("region", "us")
+                                        .withTime(later),
+                                TestEvent.of("a", "vms", 9).withData("region", "eu"),
+                                TestEvent.of("a", "vms")))
+                .containsExactlyInAnyOrder(
+                        MeterTotal.of("a", Meter.max("peak").by("region", "eu"), 2, "9"),
+                        MeterTotal.of("a", Meter.max("peak").by("region", "us"), 1, "3"),
+                        MeterTotal.of("a", Meter.max("peak"), 1, null).withoutValue(1),
+                        MeterTotal.of("a", Meter.min("least"), 4, "3").withoutValue(1),
+                        MeterTotal.of("a", Meter.latest("now"), 4, "4").withoutValue(1),
+                        MeterTotal.of("a", Meter.distinct("regions"), 4, "2").withoutValue(1));
+    }
+
+    @Test
+    void aMultipleOfAMissingValueIsMissingButAZeroFromDataIsNot() {
+        Job job = (event, meters) -> {
+            meters.add("tokens", (BigDecimal) event.data().get("tokens"));
+            meters.add("cost", event.value().multiply(BigDecimal.TEN));
+        };
+        assertThat(JobTester.of(() -> job).run(TestEvent.of("a", "m").withData("tokens", 0)))
+                .containsExactly(
+                        MeterTotal.of("a", "cost", 1, "0").withoutValue(1), MeterTotal.of("a", "tokens", 1, "0"));
+    }
+
+    @Test
+    void additionsFromAParallelStreamAllCount() {
+        Job job = (event, meters) -> IntStream.range(0, 100_000).parallel().forEach(i -> meters.add("m", 2));
+        assertThat(JobTester.of(() -> job).run(TestEvent.of("a", "m")))
+                .containsExactly(MeterTotal.of("a", "m", 100_000, "200000"));
+    }
+
+    @Test
+    void aNameWithHalfASurrogatePairFails() {
+        Job job = (event, meters) -> meters.add("a\ud800", 1);
+        assertThatThrownBy(() -> JobTester.of(() -> job).run(TestEvent.of("a", "m")))
+                .hasMessageContaining("half of a surrogate pair");
+    }
+
+    @Test
+    void anEventThatAddsToTooManyMetersFails() {
+        Job job = (event, meters) -> IntStream.range(0, 1001).forEach(i -> meters.add("m" + i, 1));
+        assertThatThrownBy(() -> JobTester.of(() -> job).run(TestEvent.of("a", "m")))
+                .hasMessageContaining("at most 1000");
     }
 
     @Test

@@ -7,12 +7,16 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +48,7 @@ final class Supervised {
     private long handoverEndsMs;
 
     private volatile @Nullable String loadError;
+    private volatile WorkerReport.@Nullable Stuck failedStart;
     private final AtomicInteger crashes = new AtomicInteger();
 
     Supervised(Lane lane, Build build, Settings settings, ClusterLink link, Runnable onReady) {
@@ -99,17 +104,27 @@ final class Supervised {
             }
             process = null;
             pause(nowMs);
+            noteFailedStart(running);
         } else if (running.isReady()) {
             loadError = null;
+            failedStart = null;
             killIfSilentFor(SILENT_LOOKS, running);
         } else {
             killIfSilentFor(LOADING_LOOKS, running);
         }
     }
 
+    /** A process that never gets ready has no run that could tell. */
+    private void noteFailedStart(WorkerProcess dead) {
+        String cause = loadError != null ? loadError : dead.causeOfDeath();
+        if (cause != null && pauseMs >= STUCK_PAUSE_MS && dead.ready().isCompletedExceptionally()) {
+            failedStart = WorkerReport.Stuck.withoutEvent(0, Instant.now(), "its worker does not start: " + cause);
+        }
+    }
+
     private void killIfSilentFor(int looks, WorkerProcess running) {
         if (running.look() > looks) {
-            running.close();
+            running.kill();
         }
     }
 
@@ -124,6 +139,9 @@ final class Supervised {
         try {
             WorkerProcess started =
                     new WorkerProcess(lane.toString(), settings, build, jar == null ? null : jar.join());
+            if (pauseMs >= STUCK_PAUSE_MS) {
+                started.keepsDying();
+            }
             process = started;
             started.ready().whenComplete((ready, failure) -> {
                 if (failure == null) {
@@ -175,8 +193,16 @@ final class Supervised {
                 running != null,
                 running == null ? loadError : null,
                 crashes.get(),
-                List.copyOf(stuck.values()),
+                stuckOnceForEachCause(),
                 busyShare);
+    }
+
+    /** A process that dies takes the runs of all partitions with it. */
+    private List<WorkerReport.Stuck> stuckOnceForEachCause() {
+        Set<String> causes = new HashSet<>();
+        return Stream.concat(Stream.ofNullable(failedStart), stuck.values().stream())
+                .filter(each -> each.hasEvent() || causes.add(each.error()))
+                .toList();
     }
 
     void stop() {

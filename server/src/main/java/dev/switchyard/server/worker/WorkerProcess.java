@@ -3,12 +3,11 @@ package dev.switchyard.server.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.partition.Checkpoint;
-import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.CommitCheck;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.worker.Bodies;
@@ -16,9 +15,10 @@ import dev.switchyard.worker.Pipe;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
 import dev.switchyard.worker.SharedBuffer;
-import dev.switchyard.worker.WorkerMain;
 import java.io.IOException;
+import java.io.StreamCorruptedException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,49 +26,40 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One child JVM that runs one build. Any thread may call it, and none is ever blocked by the child. */
 public final class WorkerProcess implements AutoCloseable {
-    private static final String HEAP = System.getProperty("switchyard.workerHeap", "1g");
+    /** A process that a signal ended has this status plus the signal's number. */
+    private static final int SIGNALLED = 128;
 
+    private record Run(int partition, RunListener listener, CommitCheck check) {}
+
+    private final Settings settings;
+    private final Build build;
     private final Process process;
     private final Pipe pipe;
     /** Bounded by the credit of each run. */
     private final BlockingQueue<Message> outbox = new LinkedBlockingQueue<>();
 
-    private final Map<Long, RunListener> runs = new ConcurrentHashMap<>();
+    private final Map<Long, Run> runs = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final AtomicInteger silentLooks = new AtomicInteger();
     private final Thread writer;
     private volatile @Nullable String loadError;
     private volatile double busyShare;
     private volatile boolean ended;
+    private volatile boolean keepsDying;
+    private volatile boolean dismissed;
+    private volatile @Nullable String lastWords;
+    private volatile @Nullable String causeOfDeath;
 
     public WorkerProcess(String name, Settings settings, Build build, @Nullable Path jar) throws IOException {
-        ProcessBuilder builder = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx" + HEAP,
-                        "-Xms64m",
-                        "-XX:+UseSerialGC",
-                        "-XX:+UseTransparentHugePages",
-                        "-XX:-UsePerfData",
-                        // Windows wait for the job, so on a busy core only its compilers give way to acks.
-                        "-XX:ThreadPriorityPolicy=1",
-                        "-XX:CompilerThreadPriority=6",
-                        "-XX:JavaPriority9_To_OSPriority=0",
-                        "-XX:-PrintWarnings",
-                        // The JVM's own messages would land in the pipe.
-                        "-XX:+DisplayVMOutputToStderr",
-                        "-Xlog:disable",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        WorkerMain.class.getName(),
-                        name)
-                .redirectError(ProcessBuilder.Redirect.INHERIT);
-        builder.environment().keySet().removeIf(variable -> variable.startsWith("SWITCHYARD_"));
-        process = builder.start();
+        this.settings = settings;
+        this.build = build;
+        process = WorkerLaunch.of(name).start();
         pipe = new Pipe(process.getInputStream(), process.getOutputStream());
         Bodies.Setup setup = new Bodies.Setup(settings, build, jar == null ? null : jar.toString());
         outbox.add(new Message(Kind.SETUP, 0, 0, setup.encode()));
@@ -87,7 +78,7 @@ public final class WorkerProcess implements AutoCloseable {
     }
 
     public void open(Task task, Checkpoint from, RunListener listener) {
-        runs.put(task.attempt(), listener);
+        runs.put(task.attempt(), new Run(task.partition(), listener, new CommitCheck(settings, task, build.id())));
         outbox.add(new Message(Kind.OPEN, task.attempt(), 0, new Bodies.Open(task, from).encode()));
         if (ended) {
             end(task.attempt(), null);
@@ -124,6 +115,17 @@ public final class WorkerProcess implements AutoCloseable {
         return loadError;
     }
 
+    /** From now on, even a death by a signal is the build's fault. One alone may be an operator's or the machine's. */
+    void keepsDying() {
+        keepsDying = true;
+    }
+
+    /** Null while it lives, and if the build is not to blame or an event has been. */
+    @Nullable
+    String causeOfDeath() {
+        return causeOfDeath;
+    }
+
     double busyShare() {
         return busyShare;
     }
@@ -140,30 +142,54 @@ public final class WorkerProcess implements AutoCloseable {
                 pipe.write(message, outbox.isEmpty());
             }
         } catch (IOException | InterruptedException e) {
-            close();
+            kill();
         }
     }
 
     private void read() {
         try {
             while (loadError == null) {
-                receive(pipe.read());
+                receive(pipe.read(2 * CommitCheck.MAX_CHUNK_BYTES));
                 silentLooks.set(0);
             }
+        } catch (StreamCorruptedException | RuntimeException e) {
+            lastWords = "the worker sent what its node cannot read: " + e.getMessage();
         } catch (IOException processIsGone) {
             // Its runs are told below.
         } finally {
+            kill();
+            causeOfDeath = dismissed ? null : findCause();
             ended = true;
-            close();
             writer.interrupt();
             outbox.clear();
             ready.completeExceptionally(new IOException(Objects.requireNonNullElse(loadError, "the worker died")));
-            runs.keySet().forEach(attempt -> end(attempt, null));
+            runs.keySet().forEach(attempt -> fail(attempt, causeOfDeath));
         }
     }
 
+    private @Nullable String findCause() {
+        String said = lastWords;
+        if (said != null) {
+            return said.isEmpty() ? null : said;
+        }
+        int status = exitStatus();
+        if (status > SIGNALLED) {
+            return keepsDying ? "the worker is killed or hangs again and again, last with exit status " + status : null;
+        }
+        return "the worker ended with exit status " + status
+                + " and gave no reason, as when a job calls Runtime.halt; see the node's log";
+    }
+
+    /** A process that is stuck in the kernel outlives its kill, and its runs must not wait for it. */
+    private int exitStatus() {
+        return process.onExit()
+                .thenApply(Process::exitValue)
+                .completeOnTimeout(SIGNALLED + 9, 1, TimeUnit.SECONDS)
+                .join();
+    }
+
     private void receive(Message message) throws IOException {
-        RunListener run = runs.get(message.attempt());
+        Run run = runs.get(message.attempt());
         switch (message.kind()) {
             case READY -> {
                 pipe.sendThrough(
@@ -173,18 +199,37 @@ public final class WorkerProcess implements AutoCloseable {
             case LOAD_ERROR -> loadError = new String(message.body().array(), UTF_8);
             case BEAT -> busyShare = message.number() / 1000.0;
             case STUCK -> end(message.attempt(), Bodies.decodeStuck(message.body()));
-            case COMMIT ->
-                Optional.ofNullable(run).ifPresent(open -> open.committed(Commit.read(new Decoder(message.body()))));
-            case CREDIT -> Optional.ofNullable(run).ifPresent(open -> open.credited(message.number()));
-            case MARK -> Optional.ofNullable(run).ifPresent(RunListener::reachedMark);
+            case LAST_WORDS ->
+                lastWords = Objects.requireNonNullElse(
+                        lastWords, new String(message.body().array(), UTF_8));
+            case COMMIT -> Optional.ofNullable(run).ifPresent(open -> commit(message, open));
+            case CREDIT -> Optional.ofNullable(run).ifPresent(open -> open.listener.credited(message.number()));
+            case MARK -> Optional.ofNullable(run).ifPresent(open -> open.listener.reachedMark());
             default -> throw new MalformedException("a worker sent " + message.kind());
         }
     }
 
+    private void commit(Message message, Run run) {
+        try {
+            run.listener.committed(run.check.next(message.body()));
+        } catch (MalformedException e) {
+            fail(message.attempt(), "its commit for partition " + run.partition + " was refused: " + e.getMessage());
+        }
+    }
+
+    private void fail(long attempt, @Nullable String cause) {
+        Run run = runs.get(attempt);
+        end(
+                attempt,
+                run == null || cause == null
+                        ? null
+                        : WorkerReport.Stuck.withoutEvent(run.partition, Instant.now(), cause));
+    }
+
     private void end(long attempt, WorkerReport.@Nullable Stuck stuck) {
-        RunListener run = runs.remove(attempt);
+        Run run = runs.remove(attempt);
         if (run != null) {
-            run.ended(stuck);
+            run.listener.ended(stuck);
         }
     }
 
@@ -196,6 +241,11 @@ public final class WorkerProcess implements AutoCloseable {
 
     @Override
     public void close() {
+        dismissed = true;
+        kill();
+    }
+
+    void kill() {
         // Process.destroyForcibly also closes the streams, which drops a last report and can block behind a write.
         process.toHandle().destroyForcibly();
     }

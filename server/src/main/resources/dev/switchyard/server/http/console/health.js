@@ -23,8 +23,8 @@ export function alertsOf(status) {
     status.ledger_full && alertBox("bad", "The ledger is full", status.ledger_full),
     ...(status.stuck ?? []).slice(0, 3).map(({ version, shadow, node, event, fix }) => alertBox(
       shadow ? "warn" : "bad",
-      `${version}${shadow ? " (shadow)" : ""} is stuck in partition ${event.partition} on ${node}`,
-      `Event ${event.id} from ${event.source}, tenant ${event.tenant}, meter ${event.meter}: ${event.error}`,
+      `${version}${shadow ? " (shadow)" : ""} is stuck${event.id ? ` in partition ${event.partition}` : ""} on ${node}`,
+      (event.id ? `Event ${event.id} from ${event.source}, tenant ${event.tenant}, meter ${event.meter}: ` : "") + event.error,
       el("code", fix))),
     ...(status.waiting ?? []).map(({ node, groups, waiting_for: peers, advice }) =>
       alertBox("warn", `${plural(groups.length, "replica")} on ${node} waiting for ${peers.join(", ")}`, advice)),

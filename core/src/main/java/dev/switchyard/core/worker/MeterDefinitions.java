@@ -1,0 +1,113 @@
+package dev.switchyard.core.worker;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.job.Meter;
+import dev.switchyard.protocol.Json;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads the stock job's setting {@code meters}. It is strict, since a misspelled key would bill the wrong thing. */
+public final class MeterDefinitions {
+    public static final String SETTING = "meters";
+
+    private static final List<String> KEYS = List.of("name", "type", "value", "aggregate", "by");
+
+    private MeterDefinitions() {}
+
+    /** The same list without white space. Throws {@link IllegalArgumentException}, naming any mistake. */
+    public static String normalized(String json) {
+        byType(json);
+        return tree(json).toString();
+    }
+
+    static Map<String, List<MeterDefinition>> byType(String json) {
+        Map<String, List<MeterDefinition>> byType = new HashMap<>();
+        JsonNode list = tree(json);
+        require(list.isArray(), "the meters must be a JSON list of definitions");
+        for (int i = 0; i < list.size(); i++) {
+            try {
+                MeterDefinition definition = definition(list.get(i));
+                add(definition, byType.computeIfAbsent(definition.type(), type -> new ArrayList<>()));
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("meter definition " + (i + 1) + ": " + e.getMessage(), e);
+            }
+        }
+        return byType;
+    }
+
+    private static void add(MeterDefinition definition, List<MeterDefinition> ofItsType) {
+        String name = definition.meter().name();
+        require(
+                ofItsType.stream().noneMatch(other -> other.meter().name().equals(name)),
+                "'" + name + "' is already defined for this type");
+        // So that no traffic can take the stock job past its allowance.
+        require(
+                ofItsType.size() < RowAllowance.ROWS_PER_EVENT,
+                "one type may have at most " + RowAllowance.ROWS_PER_EVENT + " definitions");
+        ofItsType.add(definition);
+    }
+
+    private static JsonNode tree(String json) {
+        try {
+            return Json.MAPPER
+                    .reader()
+                    .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readTree(json);
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException("the meters are not JSON: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static MeterDefinition definition(JsonNode json) {
+        require(json.isObject(), "it must be an object");
+        json.fieldNames().forEachRemaining(key -> require(KEYS.contains(key), "'" + key + "' is none of " + KEYS));
+        Aggregate aggregate = json.has("aggregate") ? aggregate(text(json, "aggregate")) : Aggregate.SUM;
+        Meter meter = Meter.of(text(json, "name"), aggregate);
+        return new MeterDefinition(
+                meter, text(json, "type"), json.has("value") ? text(json, "value") : "value", dimensions(json, meter));
+    }
+
+    private static List<String> dimensions(JsonNode json, Meter meter) {
+        JsonNode by = json.path("by");
+        require(
+                by.isMissingNode() || (by.isArray() && by.valueStream().allMatch(JsonNode::isTextual)),
+                "'by' must be a list of fields");
+        List<String> fields = by.valueStream().map(JsonNode::textValue).toList();
+        require(Set.copyOf(fields).size() == fields.size(), "'by' names a field twice");
+        Meter widest = meter;
+        for (String field : fields) {
+            widest = widest.by(field, "");
+        }
+        return List.copyOf(widest.dimensions().keySet());
+    }
+
+    private static Aggregate aggregate(String word) {
+        return Arrays.stream(Aggregate.values())
+                .filter(aggregate -> aggregate.toString().equals(word))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "the aggregate '" + word + "' is none of " + Arrays.toString(Aggregate.values())));
+    }
+
+    private static String text(JsonNode json, String key) {
+        require(
+                json.path(key).isTextual() && !json.get(key).textValue().isEmpty(),
+                "'" + key + "' must be given as text");
+        return json.get(key).textValue();
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

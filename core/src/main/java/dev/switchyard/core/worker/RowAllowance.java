@@ -1,0 +1,31 @@
+package dev.switchyard.core.worker;
+
+/**
+ * Keeps the rows that a job makes between two flushes of a partition in proportion to its events. Whatever bounds the
+ * events then bounds the commit too, and no sender can take the stock job past it.
+ */
+final class RowAllowance {
+    static final int FREE_ROWS = 500_000;
+    static final int ROWS_PER_EVENT = 20;
+
+    private long events;
+    private long rows;
+
+    void earn(int moreEvents) {
+        events += moreEvents;
+    }
+
+    void take(int newRows) {
+        rows += newRows;
+        if (rows > FREE_ROWS + ROWS_PER_EVENT * events) {
+            throw new IllegalStateException("the job made " + rows + " rows from " + events
+                    + " events since its last flush, and may make " + FREE_ROWS + " and " + ROWS_PER_EVENT
+                    + " more for each event");
+        }
+    }
+
+    void reset() {
+        events = 0;
+        rows = 0;
+    }
+}

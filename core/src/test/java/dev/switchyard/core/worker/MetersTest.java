@@ -1,0 +1,153 @@
+package dev.switchyard.core.worker;
+
+import static dev.switchyard.core.RandomEvents.NOW_S;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchyard.core.RandomEvents.Sample;
+import dev.switchyard.core.rows.Row;
+import dev.switchyard.job.Job;
+import dev.switchyard.protocol.EventFormat;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MetersTest {
+    @Test
+    void anEventWithoutAnAmountNeverLooksLikeAZero() {
+        for (Map<String, String> settings : List.<Map<String, String>>of(Map.of(), Map.of("scale", "10"))) {
+            List<Sample> events = List.of(
+                    event("missing", 0, null, "{'tokens':100}"),
+                    event("mixed", 0, BigDecimal.ZERO, "{}"),
+                    event("mixed", 0, null, "{}"),
+                    event("zero", 0, BigDecimal.ZERO, "{}"));
+            assertThat(shown(stock(settings), events))
+                    .containsExactly("missing null {} 1 1 0", "mixed null {} 2 1 0", "zero null {} 1 0 0");
+        }
+    }
+
+    @Test
+    void definitionsMeterTheirTypesAndOtherTypesAreMeteredAsSent() {
+        Job job = defined("""
+                [{'name':'peak','type':'vm','value':'n.running','aggregate':'max','by':['region']},
+                 {'name':'least','type':'vm','value':'n.running','aggregate':'min'},
+                 {'name':'now','type':'vm','value':'n.running','aggregate':'latest'},
+                 {'name':'regions','type':'vm','value':'region','aggregate':'distinct'},
+                 {'name':'total','type':'vm'}]""");
+        List<Sample> events = List.of(
+                event("vm", 5, BigDecimal.ONE, "{'n':{'running':3},'region':'eu'}"),
+                event("vm", 5, BigDecimal.TEN, "{'n':{'running':'4.5'},'region':'us'}"),
+                event("vm", 1, null, "{'n.running':9,'region':'eu'}"),
+                event("vm", 9, null, "{}"),
+                event("other", 0, BigDecimal.TEN, "{}"));
+        assertThat(shown(job, events))
+                .containsExactly(
+                        "least min {} 4 1 3",
+                        "now latest {} 4 1 4.5",
+                        "other null {} 1 0 10",
+                        "peak max {} 1 1 null",
+                        "peak max {region=eu} 2 0 9",
+                        "peak max {region=us} 1 0 4.5",
+                        "regions distinct {} 4 1 2",
+                        "total sum {} 4 2 11");
+    }
+
+    @Test
+    void noDataStopsTheStockJobOrMergesTwoValues() {
+        Job job = defined("""
+                [{'name':'d','type':'t','value':'x','aggregate':'distinct'},
+                 {'name':'g','type':'t','by':['x']},
+                 {'name':'s','type':'t','value':'x'}]""");
+        List<String> different = List.of(
+                "''",
+                "'NaN'",
+                "true",
+                "1e400",
+                "1e-999999999",
+                "'1e999'",
+                "'a\\ud800'",
+                "'a\\ud801'",
+                "'" + "é".repeat(5000) + "1'",
+                "'" + "é".repeat(5000) + "2'",
+                "1" + "0".repeat(900),
+                "2.50");
+        List<String> noneNew = List.of("'2.5'", "null", "[1]", "{}");
+        List<Row> rows = new JobRun(job)
+                .second(different.stream().map(MetersTest::withX).toList())
+                .second(noneNew.stream().map(MetersTest::withX).toList())
+                .rows();
+        assertThat(show(rows.get(0))).isEqualTo("d distinct {} 16 3 12");
+        assertThat(rows).filteredOn(row -> row.meter().equals("g")).hasSize(12 + 1);
+        assertThat(show(rows.get(rows.size() - 1))).isEqualTo("s sum {} 16 14 5");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "{} | a JSON list",
+                "[] [] | not JSON",
+                "[{'name':'a'}] | definition 1: 'type' must be given",
+                "[{'name':'a','type':'t','agregate':'max'}] | 'agregate' is none of",
+                "[{'name':'a','type':'t','aggregate':'avg'}] | 'avg' is none of [sum, max, min, latest, distinct]",
+                "[{'name':'a','type':'t','by':'region'}] | 'by' must be a list",
+                "[{'name':'a','type':'t','by':['1','2','3','4','5','6','7','8','9']}] | at most 8 dimensions",
+                "[{'name':'a','type':'t'},{'name':'a','type':'t'}] | definition 2: 'a' is already defined"
+            })
+    void aMistakeInADefinitionIsRefusedByName(String json, String cause) {
+        assertThatThrownBy(() -> defined(json)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void aJobThatMakesRowsOutOfAllProportionToItsEventsIsStoppedButAFlushRenewsItsAllowance() {
+        int[] made = {0};
+        JobRun run =
+                new JobRun((event, meters) -> IntStream.range(0, 1000).forEach(i -> meters.add("m" + made[0]++, 1)));
+        List<Sample> events = Collections.nCopies(300, withX("1"));
+        run.second(events).flush().second(events);
+        assertThatThrownBy(() -> run.second(events)).hasMessageContaining("may make 500000 and 20 more for each event");
+    }
+
+    private static Job defined(String json) {
+        return stock(Map.of("meters", json.replace('\'', '"')));
+    }
+
+    private static Job stock(Map<String, String> settings) {
+        Job job = new StockJob();
+        job.configure(settings);
+        return job;
+    }
+
+    private static Sample withX(String json) {
+        return event("t", 0, null, "{'x':" + json + "}");
+    }
+
+    private static Sample event(String type, int nanos, @Nullable BigDecimal value, String data) {
+        String rest = "{\"data\":" + data.replace('\'', '"') + "}";
+        return new Sample("acme", type, "test", "id", EventFormat.nanos(NOW_S, nanos), value, rest);
+    }
+
+    private static List<String> shown(Job job, List<Sample> events) {
+        return new JobRun(job)
+                .second(events).rows().stream().map(MetersTest::show).toList();
+    }
+
+    private static String show(Row row) {
+        BigDecimal value = row.value();
+        return "%s %s %s %d %d %s"
+                .formatted(
+                        row.meter(),
+                        row.aggregate(),
+                        row.dimensions(),
+                        row.count(),
+                        row.withoutValue(),
+                        value == null ? null : value.stripTrailingZeros().toPlainString());
+    }
+}

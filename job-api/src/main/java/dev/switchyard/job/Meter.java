@@ -1,0 +1,99 @@
+package dev.switchyard.job;
+
+import dev.switchyard.job.internal.Labels;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A meter with its aggregate and the values of its dimensions, such as {@code Meter.max("peak_vms").by("region", "eu")}.
+ * A tenant has one row for each. Names have 1 to 1,024 bytes of UTF-8.
+ */
+public final class Meter {
+    public static final int MAX_DIMENSIONS = 8;
+
+    private final String name;
+    private final Aggregate aggregate;
+    private final SortedMap<String, String> dimensions;
+
+    private Meter(String name, Aggregate aggregate, SortedMap<String, String> dimensions) {
+        this.name = name;
+        this.aggregate = aggregate;
+        this.dimensions = dimensions;
+    }
+
+    public static Meter of(String name, Aggregate aggregate) {
+        return new Meter(Labels.name("a meter", name), Objects.requireNonNull(aggregate), Collections.emptySortedMap());
+    }
+
+    public static Meter sum(String name) {
+        return of(name, Aggregate.SUM);
+    }
+
+    public static Meter max(String name) {
+        return of(name, Aggregate.MAX);
+    }
+
+    public static Meter min(String name) {
+        return of(name, Aggregate.MIN);
+    }
+
+    public static Meter latest(String name) {
+        return of(name, Aggregate.LATEST);
+    }
+
+    public static Meter distinct(String name) {
+        return of(name, Aggregate.DISTINCT);
+    }
+
+    /**
+     * A copy with one more dimension. The value may be anything from {@link Event#data}: a string, number or boolean
+     * becomes text, and null, a list or a map leaves the dimension out. Text of over 1,024 bytes is cut short and ends in
+     * its SHA-256, so different values stay apart.
+     */
+    public Meter by(String dimension, @Nullable Object value) {
+        Labels.name("a dimension", dimension);
+        String text = Labels.value(value);
+        if (text == null) {
+            return this;
+        }
+        SortedMap<String, String> more = new TreeMap<>(dimensions);
+        more.put(dimension, text);
+        if (more.size() > MAX_DIMENSIONS) {
+            throw new IllegalArgumentException("a meter has at most " + MAX_DIMENSIONS + " dimensions");
+        }
+        return new Meter(name, aggregate, more);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public Aggregate aggregate() {
+        return aggregate;
+    }
+
+    public SortedMap<String, String> dimensions() {
+        return Collections.unmodifiableSortedMap(dimensions);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Meter meter
+                && name.equals(meter.name)
+                && aggregate == meter.aggregate
+                && dimensions.equals(meter.dimensions);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(name, aggregate, dimensions);
+    }
+
+    @Override
+    public String toString() {
+        return name + " " + aggregate + " " + dimensions;
+    }
+}

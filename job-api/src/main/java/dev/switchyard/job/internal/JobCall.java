@@ -1,0 +1,139 @@
+package dev.switchyard.job.internal;
+
+import dev.switchyard.job.Event;
+import dev.switchyard.job.Job;
+import dev.switchyard.job.Meter;
+import dev.switchyard.job.Meters;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between a user's job and a worker's reusable objects for one event. It lets any thread use them, one at a time,
+ * and none once the job has returned, when they belong to another tenant's event.
+ */
+public final class JobCall implements Event, Meters {
+    private final Event event;
+    private final Meters meters;
+    private final Consumer<IllegalStateException> onLateUse;
+    private boolean returned;
+    private boolean readMissingValue;
+
+    private JobCall(Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
+        this.event = event;
+        this.meters = meters;
+        this.onLateUse = onLateUse;
+    }
+
+    /** The listener hears of a late use even if the job swallows the exception, as a future would. */
+    public static void run(Job job, Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
+        JobCall call = new JobCall(event, meters, onLateUse);
+        try {
+            job.process(call, call);
+        } finally {
+            call.end();
+        }
+    }
+
+    private synchronized void end() {
+        returned = true;
+    }
+
+    private Event event() {
+        requireOpen();
+        return event;
+    }
+
+    private Meters meters() {
+        requireOpen();
+        return meters;
+    }
+
+    private void requireOpen() {
+        if (returned) {
+            IllegalStateException late =
+                    new IllegalStateException("the job used an event or its meters after process had returned");
+            onLateUse.accept(late);
+            throw late;
+        }
+    }
+
+    /** A job that multiplies a missing value gets a zero, which must not pass for an amount. */
+    private @Nullable BigDecimal unlessMissing(@Nullable BigDecimal amount) {
+        return readMissingValue && amount != null && amount.signum() == 0 ? null : amount;
+    }
+
+    @Override
+    public synchronized String tenant() {
+        return event().tenant();
+    }
+
+    @Override
+    public synchronized String meter() {
+        return event().meter();
+    }
+
+    @Override
+    public synchronized String source() {
+        return event().source();
+    }
+
+    @Override
+    public synchronized String id() {
+        return event().id();
+    }
+
+    @Override
+    public synchronized Instant time() {
+        return event().time();
+    }
+
+    @Override
+    public synchronized BigDecimal value() {
+        BigDecimal value = event().value();
+        readMissingValue = value.signum() == 0 && !event.hasValue();
+        return value;
+    }
+
+    @Override
+    public synchronized boolean hasValue() {
+        return event().hasValue();
+    }
+
+    @Override
+    public synchronized Map<String, @Nullable Object> data() {
+        return event().data();
+    }
+
+    @Override
+    public synchronized @Nullable Object attribute(String name) {
+        return event().attribute(name);
+    }
+
+    @Override
+    public synchronized void addAsSent() {
+        meters().addAsSent();
+    }
+
+    @Override
+    public synchronized void add(@Nullable BigDecimal amount) {
+        meters().add(unlessMissing(amount));
+    }
+
+    @Override
+    public synchronized void add(String meter, @Nullable BigDecimal amount) {
+        meters().add(meter, unlessMissing(amount));
+    }
+
+    @Override
+    public synchronized void add(Meter meter, @Nullable BigDecimal amount) {
+        meters().add(meter, unlessMissing(amount));
+    }
+
+    @Override
+    public synchronized void addDistinct(Meter meter, @Nullable Object member) {
+        meters().addDistinct(meter, member);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.switchyard.server.worker;
+
+import dev.switchyard.worker.WorkerMain;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** A worker's command line and environment. */
+final class WorkerLaunch {
+    private static final String HEAP = System.getProperty("switchyard.workerHeap", "1g");
+    private static final List<String> OPTION_VARIABLES =
+            List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+    /** A JVM refuses to start with two collectors, or with a least heap above its largest. */
+    private static final Pattern NODES_OWN =
+            Pattern.compile("(?<!\\S)(-XX:[+-]Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC|-Xm[nsx]\\S+)(?!\\S)");
+
+    private WorkerLaunch() {}
+
+    static ProcessBuilder of(String name) {
+        ProcessBuilder builder = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx" + HEAP,
+                        "-Xms64m",
+                        "-XX:+UseSerialGC",
+                        "-XX:+UseTransparentHugePages",
+                        "-XX:-UsePerfData",
+                        // Windows wait for the job, so on a busy core only its compilers give way to acks.
+                        "-XX:ThreadPriorityPolicy=1",
+                        "-XX:CompilerThreadPriority=6",
+                        "-XX:JavaPriority9_To_OSPriority=0",
+                        "-XX:-PrintWarnings",
+                        // The JVM's own messages would land in the pipe.
+                        "-XX:+DisplayVMOutputToStderr",
+                        "-Xlog:disable",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        WorkerMain.class.getName(),
+                        name)
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        narrow(builder.environment());
+        return builder;
+    }
+
+    /** Other options stay, since a job may need a system property. */
+    static void narrow(Map<String, String> environment) {
+        environment.keySet().removeIf(variable -> variable.startsWith("SWITCHYARD_"));
+        for (String variable : OPTION_VARIABLES) {
+            environment.computeIfPresent(variable, (same, options) -> {
+                String kept = NODES_OWN.matcher(options).replaceAll("").strip();
+                return kept.isEmpty() ? null : kept;
+            });
+        }
+    }
+}

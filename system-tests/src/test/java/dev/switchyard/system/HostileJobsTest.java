@@ -1,0 +1,127 @@
+package dev.switchyard.system;
+
+import static dev.switchyard.system.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.client.api.Usage;
+import dev.switchyard.job.Event;
+import dev.switchyard.job.Job;
+import dev.switchyard.job.Meters;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Tag("long")
+class HostileJobsTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.small();
+
+    /** Misbehaves on the events of the tenant that its setting names. */
+    public static final class Hostile implements Job {
+        private String mode = "";
+
+        @Override
+        public void configure(Map<String, String> settings) {
+            mode = settings.get("mode");
+        }
+
+        @Override
+        public void process(Event event, Meters meters) {
+            switch (event.tenant().equals(mode) ? mode : "") {
+                case "parallel" ->
+                    IntStream.range(0, 10_000).parallel().forEach(i -> meters.add("m" + i % 100, event.value()));
+                case "interrupt" -> Thread.currentThread().interrupt();
+                case "halt" -> Runtime.getRuntime().halt(3);
+                case "thread" -> {
+                    new Thread(() -> Integer.parseInt("oops"), "helper").start();
+                    LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(5));
+                }
+                case "late" ->
+                    CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS).execute(meters::addAsSent);
+                case "surrogate" -> meters.add("a\ud800", 1);
+                case "flood", "shadow" -> IntStream.range(0, 10_000).forEach(i -> meters.add(event.id() + i, 1));
+                case "stdout" -> new PrintStream(new FileOutputStream(FileDescriptor.out), true).println("debug");
+                default -> meters.addAsSent();
+            }
+        }
+    }
+
+    @BeforeAll
+    static void keepAStockVersion() {
+        CLUSTER.done("deploy", "stock");
+    }
+
+    @Test
+    void additionsFromAParallelStreamAreExact() {
+        CLUSTER.done("patch", "v1", "--jar", CLUSTER.jar(Hostile.class), "--set", "mode=parallel");
+        assertThat(finalTotals("parallel", send("parallel"))).hasSize(100).allSatisfy(total -> {
+            assertThat(total.count()).isEqualTo(100);
+            assertThat(total.sum()).isEqualByComparingTo("700");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "interrupt, interrupted its thread",
+        "halt, exit status 3",
+        "thread, the thread helper threw java.lang.NumberFormatException",
+        "late, after process had returned",
+        "surrogate, half of a surrogate pair",
+        "flood, added to 10000 meters",
+        "stdout, something else wrote to the pipe"
+    })
+    void theVersionIsStuckWithTheCauseUntilAPatchMakesItsTotalsExact(String mode, String cause) {
+        CLUSTER.done("patch", "v1", "--jar", CLUSTER.jar(Hostile.class), "--set", "mode=" + mode);
+        Instant start = send(mode);
+        await(
+                "status names the cause",
+                () -> CLUSTER.run("status").stdout().matches("(?s).*v1 is STUCK.*" + cause + ".*"));
+
+        CLUSTER.done("patch", "v1", "--like", "stock");
+        assertThat(finalTotals(mode, start)).containsExactly(new Usage.MeterTotal("calls", 1, BigDecimal.valueOf(7)));
+        await("nothing is stuck", () -> !CLUSTER.run("status").stdout().contains("STUCK"));
+    }
+
+    @Test
+    void theGuardStopsAShadowThatFloodsWhileWindowsStayExact() {
+        CLUSTER.done("deploy", "v2", "--jar", CLUSTER.jar(Hostile.class), "--set", "mode=shadow");
+        CLUSTER.done("ramp", "start", "v2", "--allow-diff", "--over", "10m");
+        await("the guard gives the cause", () -> {
+            send("shadow");
+            return CLUSTER.done("status").path("ramp").toString().contains("added to 10000 meters");
+        });
+        assertThat(finalTotals("other", send("other")))
+                .containsExactly(new Usage.MeterTotal("calls", 1, BigDecimal.valueOf(7)));
+    }
+
+    /** Returns the start of the event's window. */
+    private static Instant send(String tenant) {
+        Instant time = Instant.now();
+        CLUSTER.api().post("/v1/events", HttpUser.event(tenant, "calls", time, Map.of("value", 7)), JsonNode.class);
+        return Instant.ofEpochSecond(time.getEpochSecond() / 2 * 2);
+    }
+
+    private static List<Usage.MeterTotal> finalTotals(String tenant, Instant start) {
+        await("the window is final", () -> usage(tenant, start).totals() != null);
+        return usage(tenant, start).totals();
+    }
+
+    private static Usage usage(String tenant, Instant start) {
+        return CLUSTER.api().usage(tenant, 2, start, start.plusSeconds(2));
+    }
+}
