@@ -1,9 +1,13 @@
 package dev.switchyard.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.switchyard.cli.Failure;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.client.EventBatch;
 import dev.switchyard.client.SwitchyardClient;
+import dev.switchyard.client.api.Undecodable;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
 import java.util.ArrayList;
@@ -17,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Shipment {
     private final EventBatch valid = new EventBatch();
     private final Map<Integer, String> problems = new HashMap<>();
+    private final List<Undecodable> undecodable = new ArrayList<>();
 
     /** @param setbacks in order */
     public record Receipt(Tally tally, List<Setback> setbacks) {}
@@ -27,16 +32,22 @@ public final class Shipment {
         if (problem == null) {
             valid.addEncoded(one.run());
         } else {
-            addInvalid(problem);
+            addInvalid(problem, one.invalid().get(0).text());
         }
     }
 
-    public void addInvalid(String problem) {
+    public void addInvalid(String problem, Bytes text) {
         problems.put(size(), problem);
+        int length = Math.min(text.length(), Undecodable.MAX_CHARS);
+        undecodable.add(new Undecodable(problem, new String(text.array(), text.offset(), length, UTF_8)));
+    }
+
+    List<Undecodable> undecodable() {
+        return undecodable;
     }
 
     /** Blocks while the client's memory is full. */
-    public CompletableFuture<Receipt> send(SwitchyardClient client) {
+    CompletableFuture<Receipt> send(SwitchyardClient client) {
         try {
             return client.send(valid).thenApply(this::receipt);
         } catch (InterruptedException e) {

@@ -1,6 +1,6 @@
 package dev.switchyard.connectors.file;
 
-import dev.switchyard.client.SwitchyardClient;
+import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Setback;
 import dev.switchyard.connectors.Shipment;
 import dev.switchyard.connectors.Tally;
@@ -19,7 +19,7 @@ public final class FileSender {
     private static final int MAX_CHUNKS_IN_FLIGHT = 256;
     private static final int MAX_DECODERS = 6;
 
-    private final SwitchyardClient client;
+    private final Sender sender;
     private final Listener listener;
 
     /** Called by one thread at a time, in the file's order. */
@@ -32,8 +32,8 @@ public final class FileSender {
     /** @param complete false if it stopped early, because some event got no verdict */
     public record Result(Tally tally, boolean complete) {}
 
-    public FileSender(SwitchyardClient client, Listener listener) {
-        this.client = client;
+    public FileSender(Sender sender, Listener listener) {
+        this.sender = sender;
         this.listener = listener;
     }
 
@@ -51,7 +51,7 @@ public final class FileSender {
                         pieces.stream().mapToLong(EventSplitter.Piece::line).toArray();
                 CompletableFuture<CompletableFuture<Shipment.Receipt>> sent = CompletableFuture.supplyAsync(
                                 () -> decode(pieces), threads)
-                        .thenCombineAsync(lastSent, (shipment, before) -> shipment.send(client), threads);
+                        .thenCombineAsync(lastSent, (shipment, before) -> sender.send(shipment), threads);
                 lastSent = sent;
                 reported = reported.thenCombineAsync(
                         sent.thenCompose(receipt -> receipt),
@@ -84,7 +84,7 @@ public final class FileSender {
             if (problem == null) {
                 shipment.add(CloudEvents.decodeOne(piece.text()));
             } else {
-                shipment.addInvalid(problem);
+                shipment.addInvalid(problem, piece.text());
             }
         }
         return shipment;

@@ -4,8 +4,7 @@ import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
-import dev.switchyard.client.SwitchyardClient;
-import dev.switchyard.connectors.Clients;
+import dev.switchyard.connectors.Sender;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +34,9 @@ public final class SendCommand implements Subcommand {
             description = "List up to this many refusals. Default: ${DEFAULT-VALUE}.")
     private int show = 100;
 
+    @Option(names = "--backfill", description = "Bill events that are too late, and never counted, as adjustments.")
+    private boolean backfill;
+
     @Mixin
     private Connection cluster = new Connection();
 
@@ -48,9 +50,9 @@ public final class SendCommand implements Subcommand {
         }
         boolean piped = file.toString().equals("-");
         try (CountingStream in = new CountingStream(piped ? System.in : Files.newInputStream(file));
-                SwitchyardClient client = Clients.connect(cluster, patience)) {
+                Sender sender = new Sender(cluster, patience, backfill)) {
             SendReport report = new SendReport(out, show, in::count, piped ? 0 : Files.size(file));
-            return report.finish(new FileSender(client, report).send(in));
+            return report.finish(new FileSender(sender, report).send(in));
         }
     }
 }

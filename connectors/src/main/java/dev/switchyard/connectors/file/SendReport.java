@@ -85,7 +85,7 @@ final class SendReport implements FileSender.Listener {
             text.append("Refusals by reason: " + reasons + ". List more of them with --show N.\n");
         }
         if (reasons.containsKey("too_late")) {
-            text.append("If these events were sent before, one that is too late now may have counted then.\n");
+            text.append("With --backfill, those that are too late and have never counted are billed as adjustments.\n");
         }
         if (unknown != null) {
             text.append("No verdict for line " + unknown.line() + ": " + unknown.detail() + ".\n")

@@ -2,8 +2,8 @@ package dev.switchyard.connectors.kafka;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
-import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.connectors.Outage;
+import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Setback;
 import dev.switchyard.connectors.Shipment;
 import dev.switchyard.connectors.Tally;
@@ -32,7 +32,7 @@ final class Deliveries {
     private static final Duration STALL = Duration.ofSeconds(15);
     private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
 
-    private final SwitchyardClient client;
+    private final Sender sender;
     private final DeadLetters deadLetters;
     private final Deque<Delivery> inFlight = new ArrayDeque<>();
     private final Outage stall = new Outage("verdicts, or for Kafka to take dead letters");
@@ -42,8 +42,8 @@ final class Deliveries {
 
     private record Delivery(Runnable onSettled, long bytes, long sentNs, CompletableFuture<Shipment.Receipt> done) {}
 
-    Deliveries(SwitchyardClient client, DeadLetters deadLetters) {
-        this.client = client;
+    Deliveries(Sender sender, DeadLetters deadLetters) {
+        this.sender = sender;
         this.deadLetters = deadLetters;
     }
 
@@ -56,7 +56,7 @@ final class Deliveries {
                 .mapToLong(record -> PollLimit.sizeOf(
                         record.headers(), (long) record.serializedKeySize() + record.serializedValueSize()))
                 .sum();
-        CompletableFuture<Shipment.Receipt> done = shipment.send(client)
+        CompletableFuture<Shipment.Receipt> done = sender.send(shipment)
                 .thenCompose(
                         receipt -> deadLetters.send(letters(receipt, records)).thenApply(sent -> receipt));
         inFlight.add(new Delivery(onSettled, size, System.nanoTime(), done));

@@ -3,8 +3,7 @@ package dev.switchyard.connectors.kafka;
 import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
-import dev.switchyard.client.SwitchyardClient;
-import dev.switchyard.connectors.Clients;
+import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Tally;
 import java.io.IOException;
 import java.io.StringReader;
@@ -74,15 +73,15 @@ public final class KafkaCommand implements Callable<Integer> {
         System.getProperties()
                 .putIfAbsent(
                         "org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.CompletedFetch", "off");
-        SwitchyardClient client = Clients.connect(cluster, NEVER, backfill);
+        Sender sender = new Sender(cluster, NEVER, backfill);
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         try {
-            Tally tally = KafkaSource.run(settings, client, stopOnSignal(exitCode));
+            Tally tally = KafkaSource.run(settings, sender, stopOnSignal(exitCode));
             exitCode.complete(out.result(tally, "Stopped after " + tally + "."));
             return 0;
         } finally {
             exitCode.complete(Failure.UNKNOWN);
-            client.close(Duration.ZERO);
+            sender.close();
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.switchyard.connectors.kafka;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.connectors.Outage;
+import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Tally;
 import java.time.Duration;
 import java.util.Collection;
@@ -50,13 +50,12 @@ public final class KafkaSource {
     }
 
     /** Runs until told to stop, or until a failure that waiting cannot mend. */
-    public static Tally run(KafkaSettings settings, SwitchyardClient client, BooleanSupplier stop)
-            throws InterruptedException {
+    public static Tally run(KafkaSettings settings, Sender sender, BooleanSupplier stop) throws InterruptedException {
         KafkaSource source = null;
         try {
             Topics.prepare(settings);
             try (DeadLetters deadLetters = new DeadLetters(settings)) {
-                source = new KafkaSource(settings, new Deliveries(client, deadLetters));
+                source = new KafkaSource(settings, new Deliveries(sender, deadLetters));
                 return source.consume(settings.topics(), stop);
             }
         } catch (KafkaException | CompletionException e) {

@@ -46,6 +46,7 @@ public final class HttpApi implements AutoCloseable {
 
     HttpApi(EventLoopGroup loops, @Nullable SslContext tls, Services node, List<Route> moreRoutes, HttpLimits limits) {
         routes.add(new EventsRoute(node, limits, decoders).route());
+        routes.add(new UndecodableRoute(node).route());
         routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers).routes());
         routes.add(new UsageRoute(node.ledger(), node.settings(), renderers.prompt()).route());
         routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers.prompt()).routes());
