@@ -19,6 +19,7 @@ import dev.switchyard.server.ingest.LeaderCaller;
 import dev.switchyard.server.ingest.refused.RefusalRoutes;
 import dev.switchyard.server.ledger.BackupRoutes;
 import dev.switchyard.server.ledger.CommitSender;
+import dev.switchyard.server.ledger.LedgerMemory;
 import dev.switchyard.server.ledger.LedgerService;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.metrics.FinalityProbe;
@@ -112,7 +113,8 @@ public final class Node implements AutoCloseable {
         Partitions partitions = keep(new Partitions(
                 config.data().resolve("identities"), config, control, wall, disk, gauge, warmUp, workers, sender));
         watcher.every(200, () -> memory.look(partitions.identities(), partitions.replicas()));
-        LedgerService ledgerService = new LedgerService(config.data(), config.charter(), readers, ledger, peerPort);
+        LedgerService ledgerService = new LedgerService(
+                config.data(), config.charter(), readers, ledger, keep(new LedgerMemory(budget)), peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
         audits.serve(peerPort, partitions);
         control.onChange(ledgerService::timelineChanged);

@@ -85,7 +85,7 @@ final class Recovery {
 
     private static byte[] snapshot(LedgerState state) {
         Encoder out = new Encoder();
-        state.write(out::putRaw);
+        state.describe(out::putRaw);
         return out.bytes().copy();
     }
 

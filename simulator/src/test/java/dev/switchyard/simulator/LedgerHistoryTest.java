@@ -8,6 +8,7 @@ import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
@@ -53,25 +54,31 @@ class LedgerHistoryTest {
                 .isEqualTo(Json.encode(ledger.reads().summary()).copy());
     }
 
-    @Test
-    void aLedgerThatIsNeverTidiedKeepsItsBacklogWithinItsMemory() {
-        List<Bytes> log = logOf(1);
-        LedgerState tight = LedgerReplica.emptyState(settings, GroupId.LEDGER, new MemorySealedStore());
-        tight.limitMemory(0);
-        for (Bytes entry : log.subList(0, log.size() / 2)) {
-            ledger.apply(entry);
-            tight.apply(entry);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aLedgerWithNoMemoryGivesTheSameAnswersFromFilesThroughRestarts(long seed) {
+        List<Bytes> log = logOf(seed);
+        MemorySealedStore otherSealed = new MemorySealedStore();
+        HeapFiles files = new HeapFiles();
+        LedgerState tight = LedgerReplica.emptyState(settings, GroupId.LEDGER, otherSealed, files);
+        int mostFiles = 0;
+        for (int i = 0; i < log.size() / 2; i++) {
+            if (i % 10 == 0) {
+                List<Bytes> frames = new ArrayList<>();
+                tight.write(frames::add);
+                files = files.copy();
+                tight = LedgerReplica.emptyState(settings, GroupId.LEDGER, otherSealed, files);
+                tight.limitMemory(0);
+                tight.read(frames.iterator()::next);
+            }
+            ledger.apply(log.get(i));
+            tight.apply(log.get(i));
+            mostFiles = Math.max(mostFiles, files.count());
         }
-        assertThat(stepsToTidy(tight)).isLessThan(stepsToTidy(ledger) / 2);
+        assertThat(mostFiles).isPositive();
         assertThat(everyWindow(tight.reads())).isNotEmpty().isEqualTo(everyWindow(ledger.reads()));
-    }
-
-    private static int stepsToTidy(LedgerState state) {
-        int steps = 0;
-        while (state.tidy()) {
-            steps++;
-        }
-        return steps;
+        assertThat(tight.reads().summary().comparisons())
+                .isEqualTo(ledger.reads().summary().comparisons());
     }
 
     @ParameterizedTest

@@ -2,6 +2,9 @@ package dev.switchyard.storage;
 
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.ledger.SealedStore;
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -13,10 +16,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -40,7 +42,11 @@ import org.rocksdb.WriteOptions;
  * so it needs no write-ahead log of its own. A call after {@link #close} throws {@link IllegalStateException}.
  */
 public final class RocksSealedStore implements SealedStore, AutoCloseable {
-    private static final byte[] FORMAT = {1};
+    /** Format 1 had one page for each bucket, of any size. */
+    private static final byte[] FORMAT = {2};
+
+    private static final byte[] FIRST_FORMAT = {1};
+    private static final int BATCH_BYTES = 1 << 20;
     private static final String SNAPSHOT_PREFIX = "sealed-";
     private static final String TABLE_SUFFIX = ".sst";
     private static final long MIB = 1 << 20;
@@ -87,7 +93,7 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     }
 
     private void settleFormat(@Nullable Path snapshot) throws RocksDBException, IOException {
-        if (snapshot == null) {
+        if (snapshot == null || Arrays.equals(db.get(SealedKeys.FORMAT), FIRST_FORMAT)) {
             db.put(unlogged, SealedKeys.FORMAT, FORMAT);
         } else if (!Arrays.equals(db.get(SealedKeys.FORMAT), FORMAT)) {
             throw new IOException(snapshot + " holds no sealed history in format " + FORMAT[0]);
@@ -148,17 +154,13 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     }
 
     @Override
-    public void put(Window window, long position, Bytes header, SortedMap<Integer, Bytes> blocks) {
+    public void put(Window window, long position, Bytes header, Source<Page> pages) {
         if (header(window) != null) {
             return;
         }
+        putAhead(window, pages);
         whileOpen(() -> {
             try (WriteBatch batch = new WriteBatch()) {
-                for (Map.Entry<Integer, Bytes> block : blocks.entrySet()) {
-                    batch.put(
-                            SealedKeys.block(window, block.getKey()),
-                            block.getValue().copy());
-                }
                 batch.put(
                         SealedKeys.header(window),
                         new Encoder().putSigned(position).putRaw(header).bytes().copy());
@@ -180,13 +182,42 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     }
 
     @Override
-    public Bytes block(Window window, int bucket) {
-        return get(SealedKeys.block(window, bucket));
+    public void putAhead(Window window, Source<Page> pages) {
+        whileOpen(() -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                int number = -1;
+                for (Page page = pages.next(); page != null; page = pages.next()) {
+                    byte[] key = SealedKeys.block(window, page.bucket());
+                    if (page.sorted()) {
+                        number = 1 + (number < 0 ? lastNumber(window, page.bucket()) : number);
+                        key = SealedKeys.sortedPage(window, page.bucket(), page.lastMark(), number);
+                    }
+                    batch.put(key, page.rows().copy());
+                    if (batch.getDataSize() > BATCH_BYTES) {
+                        write(batch);
+                        batch.clear();
+                    }
+                }
+                return write(batch);
+            }
+        });
+    }
+
+    /** Of the bucket's sorted pages so far; 0 if it has none. */
+    private int lastNumber(Window window, int bucket) throws RocksDBException {
+        try (Slice from = new Slice(SealedKeys.after(SealedKeys.block(window, bucket)));
+                Slice until = new Slice(SealedKeys.block(window, bucket + 1));
+                ReadOptions read = new ReadOptions().setIterateLowerBound(from).setIterateUpperBound(until);
+                RocksIterator pages = db.newIterator(read)) {
+            pages.seekToLast();
+            pages.status();
+            return pages.isValid() ? SealedKeys.numberOf(pages.key()) : 0;
+        }
     }
 
     @Override
-    public List<Bytes> blocks(Window window) {
-        return scan(SealedKeys.block(window, 0), SealedKeys.block(window, Integer.MAX_VALUE), Integer.MAX_VALUE);
+    public Rows rows(Window window) {
+        return new SealedRows(this, window);
     }
 
     @Override
@@ -254,7 +285,7 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
         return batch.count();
     }
 
-    private Bytes get(byte[] key) {
+    Bytes get(byte[] key) {
         return whileOpen(() -> {
             byte[] value = db.get(key);
             return value == null ? Bytes.EMPTY : Bytes.of(value);
@@ -268,13 +299,18 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     }
 
     private void visit(byte[] from, byte[] until, Predicate<Bytes> visitor) {
+        visitWithKeys(from, until, (key, value) -> visitor.test(value));
+    }
+
+    /** Goes on while the visitor returns true. */
+    void visitWithKeys(byte[] from, byte[] until, BiPredicate<byte[], Bytes> visitor) {
         whileOpen(() -> {
             try (Slice bound = new Slice(until);
                     ReadOptions read =
                             new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
                     RocksIterator rows = db.newIterator(read)) {
                 rows.seek(from);
-                while (rows.isValid() && visitor.test(Bytes.of(rows.value()))) {
+                while (rows.isValid() && visitor.test(rows.key(), Bytes.of(rows.value()))) {
                     rows.next();
                 }
                 rows.status(); // A damaged block ends the loop just as the last row does.

@@ -1,12 +1,16 @@
 package dev.switchyard.storage;
 
+import dev.switchyard.core.spill.Page;
 import dev.switchyard.protocol.Window;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** The keys of sealed history. They are big-endian, so that byte order is number order. */
 final class SealedKeys {
     static final byte[] FORMAT = {'F'};
     static final byte[] AFTER_POSITIONS = {'P' + 1};
+
+    private static final int WINDOW_BYTES = 1 + 2 * Long.BYTES;
 
     private SealedKeys() {}
 
@@ -17,6 +21,32 @@ final class SealedKeys {
 
     static byte[] block(Window window, int bucket) {
         return windowKey('B', window, Integer.BYTES).putInt(bucket).array();
+    }
+
+    /** For a bucket of several pages. Their numbers rise. */
+    static byte[] sortedPage(Window window, int bucket, byte[] mark, int number) {
+        return windowKey('B', window, 2 * Integer.BYTES + Page.MARK_BYTES)
+                .putInt(bucket)
+                .put(mark)
+                .putInt(number)
+                .array();
+    }
+
+    static int bucketOf(byte[] key) {
+        return ByteBuffer.wrap(key).getInt(WINDOW_BYTES);
+    }
+
+    static boolean isSortedPage(byte[] key) {
+        return key.length > WINDOW_BYTES + Integer.BYTES;
+    }
+
+    static int numberOf(byte[] sortedPage) {
+        return ByteBuffer.wrap(sortedPage).getInt(sortedPage.length - Integer.BYTES);
+    }
+
+    /** The least key that is above this one. */
+    static byte[] after(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
     }
 
     static byte[] position(long position) {
@@ -31,7 +61,7 @@ final class SealedKeys {
     }
 
     private static ByteBuffer windowKey(char kind, Window window, int moreBytes) {
-        return ByteBuffer.allocate(1 + 2 * Long.BYTES + moreBytes)
+        return ByteBuffer.allocate(WINDOW_BYTES + moreBytes)
                 .put((byte) kind)
                 .putLong(window.sizeS())
                 .putLong(ordered(window.startS()));

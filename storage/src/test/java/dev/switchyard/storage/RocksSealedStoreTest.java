@@ -4,16 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.core.rows.Row;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,12 +40,49 @@ class RocksSealedStoreTest {
             put(store, MINUTE, 9, "again");
             assertThat(text(store.header(MINUTE))).isEqualTo("a");
             assertThat(store.header(new Window(60, 0))).isNull();
-            assertThat(texts(store.blocks(MINUTE))).containsExactly("a0", "a256", "a4095");
-            assertThat(text(store.block(HOUR, 256))).isEqualTo("b256");
-            assertThat(store.block(HOUR, 1).isEmpty()).isTrue();
+            assertThat(texts(blocks(store, MINUTE, BucketSet.ALL))).containsExactly("a0", "a256", "a4095");
+            assertThat(texts(blocks(store, HOUR, BucketSet.of(IntStream.of(1, 256)))))
+                    .containsExactly("b256");
+            assertThat(blocks(store, HOUR, BucketSet.of(IntStream.of(1)))).isEmpty();
             assertThat(texts(store.headersAfter(-1, 10))).containsExactly("a", "b", "c");
             assertThat(texts(store.headersAfter(0, 1))).containsExactly("b");
         }
+    }
+
+    @Test
+    void aBucketOfManyPagesGivesEachTenantItsOwnRowsAlsoIfStoredInParts() throws IOException {
+        List<String> tenants = IntStream.range(0, 120_000)
+                .mapToObj(i -> (i % 2 == 0 ? "a-name-that-is-longer-than-any-mark-" : "t") + i)
+                .filter(tenant -> Partitioner.bucket(tenant) == 7)
+                .toList();
+        Encoder rows = new Encoder();
+        for (int t = 0; t < tenants.size(); t++) {
+            for (int meter = 0; meter < metersOf(t); meter++) {
+                Encoder series = new Encoder().putString(tenants.get(t)).putString("meter-" + meter);
+                RowReader.write(rows, series.array(), 0, series.size(), 1, new Amount().set(meter, 0));
+            }
+        }
+        List<Page> pages = Page.of(7, rows.bytes());
+        try (RocksSealedStore store = RocksSealedStore.open(root.resolve("live"), null)) {
+            for (int i = 0; i < pages.size() - 1; i++) {
+                store.putAhead(HOUR, Source.of(pages.subList(i, i + 1)));
+            }
+            assertThat(store.header(HOUR)).isNull();
+            store.put(HOUR, 1, Bytes.utf8("h"), Source.of(pages.subList(pages.size() - 1, pages.size())));
+
+            assertThat(texts(blocks(store, HOUR, BucketSet.ALL)))
+                    .hasSizeGreaterThan(20)
+                    .isEqualTo(texts(pages.stream().map(Page::rows).toList()));
+            for (int t = 0; t < tenants.size(); t++) {
+                assertThat(Row.merged(store.rows(HOUR).of(tenants.get(t)).toList()))
+                        .hasSize(metersOf(t))
+                        .allMatch(row -> row.count() == 1);
+            }
+        }
+    }
+
+    private static int metersOf(int tenant) {
+        return tenant % 3 == 0 ? 20_000 : 3;
     }
 
     @Test
@@ -45,9 +90,9 @@ class RocksSealedStoreTest {
         try (RocksSealedStore store = filled()) {
             store.dropBefore(60, NEXT_MINUTE.startS());
             assertThat(store.header(MINUTE)).isNull();
-            assertThat(store.blocks(MINUTE)).isEmpty();
-            assertThat(store.blocks(NEXT_MINUTE)).hasSize(3);
-            assertThat(store.blocks(HOUR)).hasSize(3);
+            assertThat(blocks(store, MINUTE, BucketSet.ALL)).isEmpty();
+            assertThat(blocks(store, NEXT_MINUTE, BucketSet.ALL)).hasSize(3);
+            assertThat(blocks(store, HOUR, BucketSet.ALL)).hasSize(3);
             assertThat(texts(store.headersAfter(-1, 10))).containsExactly("b", "c");
         }
     }
@@ -103,7 +148,7 @@ class RocksSealedStoreTest {
         RocksSealedStore store = filled();
         CompletableFuture<Void> started = new CompletableFuture<>();
         CompletableFuture<Void> reader = CompletableFuture.runAsync(() -> {
-            while (store.blocks(MINUTE).size() == 3) {
+            while (blocks(store, MINUTE, BucketSet.ALL).size() == 3) {
                 started.complete(null);
             }
         });
@@ -121,11 +166,15 @@ class RocksSealedStoreTest {
     }
 
     private static void put(RocksSealedStore store, Window window, long position, String name) {
-        SortedMap<Integer, Bytes> blocks = new TreeMap<>();
+        List<Page> pages = new ArrayList<>();
         for (int bucket : new int[] {0, 256, 4095}) {
-            blocks.put(bucket, Bytes.of((name + bucket).getBytes(UTF_8)));
+            pages.add(new Page(bucket, Bytes.utf8(name + bucket), false));
         }
-        store.put(window, position, Bytes.of(name.getBytes(UTF_8)), blocks);
+        store.put(window, position, Bytes.of(name.getBytes(UTF_8)), Source.of(pages));
+    }
+
+    private static List<Bytes> blocks(RocksSealedStore store, Window window, BucketSet buckets) {
+        return store.rows(window).pages(buckets).map(Page::rows).toList();
     }
 
     private static List<String> texts(List<Bytes> values) {

@@ -2,17 +2,18 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
-import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The sealed windows that retention has kept. The ledger's thread changes it, and any thread may read it. */
@@ -29,13 +30,15 @@ final class Archive {
     }
 
     void put(WindowHeader header, SortedMap<Integer, Bytes> blocks) {
+        Source<Page> pages = Source.<Map.Entry<Integer, Bytes>>of(List.copyOf(blocks.entrySet()))
+                .flatMap(block -> Source.of(Page.of(block.getKey(), block.getValue())));
         store.put(
-                header.window(), header.position(), header.write(new Encoder()).bytes(), blocks);
+                header.window(), header.position(), header.write(new Encoder()).bytes(), pages);
     }
 
-    void seal(WindowHeader header, IntFunction<Bytes> blockOf) {
+    void seal(WindowHeader header, Rows rows, Runnable release) {
         store.seal(
-                header.window(), header.position(), header.write(new Encoder()).bytes(), blockOf);
+                header.window(), header.position(), header.write(new Encoder()).bytes(), rows, release);
     }
 
     /** The mark moves first, so a reader that looks at it last never takes a deleted window for an empty one. */
@@ -72,9 +75,7 @@ final class Archive {
         WindowHeader stored = header(window, traced);
         List<Bytes> blocks = stored == null
                 ? List.of()
-                : tenant == null
-                        ? store.blocks(window)
-                        : List.of(RowReader.rowsOf(tenant, store.block(window, Partitioner.bucket(tenant))));
+                : Selection.of(tenant).from(store.rows(window)).toList();
         return isExpired(window)
                 ? new WindowRows(window, null, true, origin, List.of())
                 : new WindowRows(window, stored == null ? ifEmpty : stored, false, origin, blocks);
@@ -93,9 +94,18 @@ final class Archive {
             if (header.position() > throughPosition || out.size() > BackupFormat.PAGE_BYTES) {
                 break;
             }
-            BackupFormat.writeFrame(new BackupRecord.Sealed(header, store.blocks(header.window())), out);
+            BackupFormat.writeFrame(new BackupRecord.Sealed(header, blocks(header.window())), out);
         }
         return out.bytes();
+    }
+
+    private List<Bytes> blocks(Window window) {
+        Map<Integer, Encoder> byBucket = new TreeMap<>();
+        store.rows(window)
+                .pages(BucketSet.ALL)
+                .forEach(page -> byBucket.computeIfAbsent(page.bucket(), first -> new Encoder(0))
+                        .putRaw(page.rows()));
+        return byBucket.values().stream().map(Encoder::bytes).toList();
     }
 
     void write(Encoder out) {

@@ -3,8 +3,12 @@ package dev.switchyard.core.ledger;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.spill.Alignment;
+import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
@@ -46,16 +50,41 @@ public final class Differences {
     public static Comparison between(
             Window window, Epoch epoch, String version, long asOfS, RowTable owners, RowTable other, int limit) {
         Differences found = new Differences(epoch, limit);
-        owners.forEach(row -> found.compare(owners, row, other, other.find(owners, row)));
+        found.compare(owners, other);
+        return found.result(window, version, asOfS);
+    }
+
+    /** The same for any number of rows, of which it holds about a page at a time. */
+    public static Comparison between(
+            Window window, Epoch epoch, String version, long asOfS, Rows owners, Rows other, int limit) {
+        Differences found = new Differences(epoch, limit);
+        Alignment.forEach(
+                owners.pages(BucketSet.ALL),
+                other.pages(BucketSet.ALL),
+                (left, right) -> found.compare(table(left), table(right)));
+        return found.result(window, version, asOfS);
+    }
+
+    private static RowTable table(Bytes block) {
+        RowTable table = new RowTable();
+        table.addAll(block);
+        return table;
+    }
+
+    private void compare(RowTable owners, RowTable other) {
+        shared = 0;
+        owners.forEach(row -> compare(owners, row, other, other.find(owners, row)));
         other.forEach(row -> {
-            if (found.shared < other.size() && owners.find(other, row) == RowTable.ABSENT) {
-                found.compare(owners, RowTable.ABSENT, other, row);
+            if (shared < other.size() && owners.find(other, row) == RowTable.ABSENT) {
+                compare(owners, RowTable.ABSENT, other, row);
             }
         });
+    }
+
+    private Comparison result(Window window, String version, long asOfS) {
         List<Comparison.Difference> listed =
-                found.largest.stream().sorted(BY_SIZE.reversed()).toList();
-        return new Comparison(
-                window, epoch.number(), version, true, asOfS, found.rows, found.differing, found.largestShare, listed);
+                largest.stream().sorted(BY_SIZE.reversed()).toList();
+        return new Comparison(window, epoch.number(), version, true, asOfS, rows, differing, largestShare, listed);
     }
 
     /** Of comparisons of one window over different buckets. */

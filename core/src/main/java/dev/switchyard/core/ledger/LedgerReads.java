@@ -33,7 +33,7 @@ public final class LedgerReads {
     private final RootDesk rootDesk;
     private final long ignoredCommits;
     private final long refusedCommits;
-    private final long memoryLimitBytes;
+    private final RowSpace space;
 
     LedgerReads(
             Settings settings,
@@ -45,7 +45,7 @@ public final class LedgerReads {
             RootDesk rootDesk,
             long ignoredCommits,
             long refusedCommits,
-            long memoryLimitBytes) {
+            RowSpace space) {
         this.settings = settings;
         this.progress = progress;
         this.book = book;
@@ -55,7 +55,7 @@ public final class LedgerReads {
         this.rootDesk = rootDesk;
         this.ignoredCommits = ignoredCommits;
         this.refusedCommits = refusedCommits;
-        this.memoryLimitBytes = memoryLimitBytes;
+        this.space = space;
     }
 
     public boolean isFinal(Window window) {
@@ -151,7 +151,7 @@ public final class LedgerReads {
 
     /** Windows pile up only because some cursor lags. That one is never held, so whatever frees it frees them all. */
     private long holdAfterS() {
-        return book.memoryBytes() > memoryLimitBytes
+        return space.memoryBytes() > space.limitBytes()
                 ? Math.max(progress.settledS(), progress.firstTickS()) + LEAD_FLUSHES * settings.flushS()
                 : Long.MAX_VALUE;
     }
@@ -200,7 +200,7 @@ public final class LedgerReads {
         return new LedgerVitals(
                 ignoredCommits,
                 refusedCommits,
-                new LedgerSummary.Memory(book.memoryBytes(), memoryLimitBytes, holdAfterS() < progress.timeS()));
+                new LedgerSummary.Memory(space.memoryBytes(), space.limitBytes(), holdAfterS() < progress.timeS()));
     }
 
     /** A window that it shares with a slower version is not sealed, however far it has come itself. */

@@ -36,6 +36,7 @@ public final class LedgerState {
 
     private final Settings settings;
 
+    private final RowSpace space;
     private final Progress progress;
     private final Archive archive;
     private final Restoration restoration;
@@ -46,25 +47,35 @@ public final class LedgerState {
     private @Nullable LedgerLeader leader;
     private long ignoredCommits;
     private long refusedCommits;
-    private long memoryLimitBytes = Long.MAX_VALUE;
+
+    /** With every row on the heap. */
+    public LedgerState(
+            Settings settings, GroupId group, boolean awaitsRestore, SealedStore sealed, Consumer<String> alarm) {
+        this(settings, group, awaitsRestore, sealed, RowSpace.onHeap(), alarm);
+    }
 
     /** The alarm hears of refused commits, which only a bug can cause. */
     public LedgerState(
-            Settings settings, GroupId group, boolean awaitsRestore, SealedStore sealed, Consumer<String> alarm) {
-
+            Settings settings,
+            GroupId group,
+            boolean awaitsRestore,
+            SealedStore sealed,
+            RowSpace space,
+            Consumer<String> alarm) {
+        this.space = space;
         this.settings = settings;
         this.alarm = alarm;
         progress = new Progress(settings, group);
         archive = new Archive(sealed);
         restoration = new Restoration(settings, progress, awaitsRestore);
-        book = new WindowBook(settings, progress, archive, restoration);
-        shadows = new Shadows(settings, progress.isRoot());
+        book = new WindowBook(settings, progress, archive, restoration, space);
+        shadows = new Shadows(settings, progress.isRoot(), space);
         rootDesk = new RootDesk(progress, book, shadows, archive);
     }
 
-    /** Past this much in unsealed windows, {@link Cursors#toFeed} holds workers back. Replicas need not agree on it. */
+    /** Rows go to files to stay within it. If even their indexes pass it, {@link Cursors#toFeed} holds workers back. Replicas need not agree on it. */
     public void limitMemory(long bytes) {
-        memoryLimitBytes = bytes;
+        space.limit(bytes);
     }
 
     public void apply(Bytes bytes) {
@@ -79,10 +90,6 @@ public final class LedgerState {
         entry.commits().forEach(this::take);
         entry.reports().forEach(rootDesk::take);
         entry.root().forEach(everywhere -> shardDesk().followRoot(everywhere));
-        // Rows that wait take many times the room of their sums.
-        while (book.backlogBytes() + shadows.backlogBytes() > memoryLimitBytes / 4) {
-            tidy();
-        }
         if (entry.movesCursors()) {
             book.settle();
             shadows.settle(timeS(), progress.routing(), progress::isFinal, progress::lowestS);
@@ -91,6 +98,7 @@ public final class LedgerState {
         if (entry.restore() != null) {
             restoration.take(entry.restore(), archive);
         }
+        space.maintain();
         if (leader != null) {
             leader.applied(entry.id());
         }
@@ -168,11 +176,6 @@ public final class LedgerState {
         }
     }
 
-    /** Does about a millisecond of the work that {@link #apply} put off, which no answer depends on. False if there was none. */
-    public boolean tidy() {
-        return book.tidy() || shadows.tidy();
-    }
-
     public long timeS() {
         return progress.timeS();
     }
@@ -193,7 +196,7 @@ public final class LedgerState {
                 rootDesk,
                 ignoredCommits,
                 refusedCommits,
-                memoryLimitBytes);
+                space);
     }
 
     boolean isShard() {
@@ -219,8 +222,18 @@ public final class LedgerState {
         }
     }
 
-    /** Everything but the sealed store, which is snapshotted beside it. */
+    /** Everything but the sealed store and the files of rows, which are snapshotted beside it. */
     public void write(Consumer<Bytes> frames) {
+        space.write(frames);
+        writeWithoutRows(frames);
+    }
+
+    /** As {@link #write}, but the same on all replicas, wherever each keeps its rows. It holds them all in memory. */
+    public void describe(Consumer<Bytes> frames) {
+        space.withRowsInline(() -> writeWithoutRows(frames));
+    }
+
+    private void writeWithoutRows(Consumer<Bytes> frames) {
         Encoder out = new Encoder().putByte(format()).putVarint(ignoredCommits).putVarint(refusedCommits);
         progress.write(out);
         shadows.write(out);
@@ -234,7 +247,7 @@ public final class LedgerState {
 
     /** Only on a new state. */
     public void read(Supplier<Bytes> frames) {
-        Decoder in = new Decoder(frames.get()).expectFormat(format(), "a ledger snapshot");
+        Decoder in = new Decoder(space.read(frames)).expectFormat(format(), "a ledger snapshot");
         ignoredCommits = in.getVarint();
         refusedCommits = in.getVarint();
         progress.read(in);
@@ -244,6 +257,7 @@ public final class LedgerState {
             rootDesk.read(in);
         }
         book.read(frames);
+        space.discardUntaken();
     }
 
     private int format() {

@@ -1,12 +1,9 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.ShardReport.Mark;
-import dev.switchyard.core.rows.RowReader;
-import dev.switchyard.core.rows.RowTable;
-import dev.switchyard.protocol.Bytes;
+import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,33 +11,27 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A window that has rows and is not sealed. Amendments wait here unseen until every owner has committed their tick. */
 final class LiveWindow {
-    private record Amendment(long tickS, String version, String build, Bytes rows) {
-        long memoryBytes() {
-            return 200L + rows.length();
-        }
-    }
+    private record Amendment(long tickS, String version, String build, SpillTable rows) {}
 
     final Window window;
 
     /** Its newest change in the feed; 0 until readers can see a row. */
     long position;
 
-    private final LazyTable table = new LazyTable();
+    private final RowSpace space;
+    private final SpillTable table;
     private final TreeMap<Long, List<Amendment>> waiting = new TreeMap<>();
     private final List<Long> amendedAtS = new ArrayList<>();
     private final Map<String, Set<String>> builds = new TreeMap<>();
 
-    private long waitingBytes;
-
-    LiveWindow(Window window) {
+    LiveWindow(Window window, RowSpace space) {
         this.window = window;
+        this.space = space;
+        table = space.table();
     }
 
     /** For rows from before the window's close, which nobody can read yet. */
@@ -50,7 +41,13 @@ final class LiveWindow {
     }
 
     void amend(long tickS, String version, String build, Share rows) {
-        await(new Amendment(tickS, version, build, Bytes.of(rows.own().copy())));
+        for (Amendment amendment : waiting.getOrDefault(tickS, List.of())) {
+            if (amendment.version.equals(version) && amendment.build.equals(build)) {
+                amendment.rows.add(rows);
+                return;
+            }
+        }
+        await(new Amendment(tickS, version, build, space.table())).add(rows);
     }
 
     /** Shows the amendments through a tick, each tick as one new version. Returns whether there were any. */
@@ -59,8 +56,8 @@ final class LiveWindow {
         while (!waiting.isEmpty() && waiting.firstKey() <= throughS) {
             Map.Entry<Long, List<Amendment>> tick = waiting.pollFirstEntry();
             for (Amendment amendment : tick.getValue()) {
-                add(amendment.version, amendment.build, Share.all(amendment.rows));
-                waitingBytes -= amendment.memoryBytes();
+                table.takeAll(amendment.rows);
+                credit(amendment.version, amendment.build);
             }
             amendedAtS.add(tick.getKey());
         }
@@ -74,26 +71,17 @@ final class LiveWindow {
                 window, 1L + amendedAtS.size(), sealed, asOfS, epoch, position, List.copyOf(amendedAtS), credited);
     }
 
-    /** The rows as they are now, for one tenant or for all. Any thread may get them. */
-    Supplier<Bytes> rows(@Nullable String tenant) {
-        if (tenant == null) {
-            return table.get().encodeLater();
-        }
-        Bytes own = RowReader.rowsOf(tenant, table.get().block(Partitioner.bucket(tenant)));
-        return () -> own;
+    /** The rows that readers see now. */
+    RunSet rows() {
+        return table.rows();
     }
 
-    /** As {@link #rows}, with the waiting amendments through a tick. All tenants' rows come as a block for each bucket. */
-    Supplier<List<Bytes>> rowsThrough(long tickS, @Nullable String tenant) {
-        Supplier<Bytes> shown = rows(tenant);
-        List<Bytes> amendments =
-                amendments(waiting.headMap(tickS, true)).map(Amendment::rows).toList();
-        return () -> {
-            RowTable sum = new RowTable();
-            sum.addAll(shown.get());
-            amendments.forEach(rows -> sum.addAll(tenant == null ? rows : RowReader.rowsOf(tenant, rows)));
-            return tenant == null ? List.copyOf(SealedStore.byBucket(sum::block).values()) : List.of(sum.encode());
-        };
+    /** As {@link #rows}, with the waiting amendments through a tick. */
+    RunSet rowsThrough(long tickS) {
+        Stream<SpillTable> amendments = amendments(waiting.headMap(tickS, true)).map(Amendment::rows);
+        return RunSet.join(Stream.concat(Stream.of(table), amendments)
+                .map(SpillTable::rows)
+                .toList());
     }
 
     /** What a version has added after a tick at which nothing later was revealed: amendments only through another. */
@@ -119,31 +107,14 @@ final class LiveWindow {
         return !builds.isEmpty();
     }
 
-    /** For after the last row. Any thread may call the result. */
-    IntFunction<Bytes> blocks() {
-        return table.blocks();
+    /** See {@link SpillTable#freeze}. */
+    Runnable freeze() {
+        return table.freeze();
     }
 
-    long[] countsByBucket() {
-        return table.countsByBucket();
-    }
-
-    /** Adds a few of the rows that were put off. Returns false if there were none. */
-    boolean tidy() {
-        return table.step();
-    }
-
-    long backlogBytes() {
-        return table.backlogBytes();
-    }
-
-    long memoryBytes() {
-        return table.memoryBytes() + waitingBytes;
-    }
-
-    private void await(Amendment amendment) {
-        waitingBytes += amendment.memoryBytes();
+    private SpillTable await(Amendment amendment) {
         waiting.computeIfAbsent(amendment.tickS, tickS -> new ArrayList<>()).add(amendment);
+        return amendment.rows;
     }
 
     private void credit(String version, String build) {
@@ -154,15 +125,13 @@ final class LiveWindow {
         table.write(header(false, 0, 0).write(out));
         out.putList(
                 amendments(waiting).toList(),
-                each -> out.putVarint(each.tickS)
-                        .putString(each.version)
-                        .putString(each.build)
-                        .putBytes(each.rows));
+                each -> each.rows.write(
+                        out.putVarint(each.tickS).putString(each.version).putString(each.build)));
     }
 
-    static LiveWindow read(Decoder in) {
+    static LiveWindow read(Decoder in, RowSpace space) {
         WindowHeader header = WindowHeader.read(in);
-        LiveWindow live = new LiveWindow(header.window());
+        LiveWindow live = new LiveWindow(header.window(), space);
         live.position = header.position();
         live.amendedAtS.addAll(header.amendedAtS());
         header.builds().forEach((version, ids) -> ids.forEach(id -> live.credit(version, id)));
@@ -171,7 +140,7 @@ final class LiveWindow {
                         each.getVarint(),
                         each.getString(),
                         each.getString(),
-                        Bytes.of(each.getBytes().copy())))
+                        space.table().read(each)))
                 .forEach(live::await);
         return live;
     }

@@ -1,53 +1,42 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sealed windows. Only one thread writes, but any may read, and a read sees every write made before it. */
 public interface SealedStore {
     /**
-     * Stores one window, atomically. Writing it again changes nothing.
+     * Stores one window, which has no header until all its rows are there. Writing it again changes nothing.
      *
      * @param position its place in the feed of changes; each is higher than the last
-     * @param blocks rows by bucket, for the buckets that have any
+     * @param pages those that follow any of {@link #putAhead}
      */
-    void put(Window window, long position, Bytes header, SortedMap<Integer, Bytes> blocks);
+    void put(Window window, long position, Bytes header, Source<Page> pages);
+
+    /** Stores the next pages of a window whose {@link #put} is still to come. */
+    void putAhead(Window window, Source<Page> pages);
 
     /**
-     * As {@link #put}, for a window whose rows are still to be encoded.
+     * As {@link #put}, but it may be finished later, on any thread.
      *
-     * @param blockOf any thread may call it, at any time; it gives an empty block for a bucket without rows
+     * @param release run once the rows are no longer needed
      */
-    default void seal(Window window, long position, Bytes header, IntFunction<Bytes> blockOf) {
-        put(window, position, header, byBucket(blockOf));
-    }
-
-    static SortedMap<Integer, Bytes> byBucket(IntFunction<Bytes> blockOf) {
-        SortedMap<Integer, Bytes> blocks = new TreeMap<>();
-        for (int bucket = 0; bucket < Partitioner.BUCKETS; bucket++) {
-            Bytes block = blockOf.apply(bucket);
-            if (!block.isEmpty()) {
-                blocks.put(bucket, block);
-            }
-        }
-        return blocks;
+    default void seal(Window window, long position, Bytes header, Rows rows, Runnable release) {
+        put(window, position, header, rows.pages(BucketSet.ALL));
+        release.run();
     }
 
     @Nullable
     Bytes header(Window window);
 
-    /** Empty if the bucket has no rows. */
-    Bytes block(Window window, int bucket);
-
-    /** In bucket order. */
-    List<Bytes> blocks(Window window);
+    Rows rows(Window window);
 
     /** The headers of the stored windows whose position is above this one, in order of position. */
     List<Bytes> headersAfter(long position, int limit);

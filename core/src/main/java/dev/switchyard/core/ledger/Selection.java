@@ -1,6 +1,10 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
@@ -22,6 +26,17 @@ public record Selection(@Nullable String tenant, @Nullable BucketSet buckets) {
 
     public static Selection of(@Nullable String tenant) {
         return new Selection(tenant, null);
+    }
+
+    /** In blocks, none of which is empty. */
+    Source<Bytes> from(Rows rows) {
+        BucketSet wanted = buckets == null ? BucketSet.ALL : buckets;
+        if (tenant == null) {
+            return rows.pages(wanted).map(Page::rows);
+        }
+        return equals(NONE) || !wanted.contains(Partitioner.bucket(tenant))
+                ? Source.empty()
+                : rows.of(tenant).filter(block -> !block.isEmpty());
     }
 
     /** The shards that may hold some of them. */

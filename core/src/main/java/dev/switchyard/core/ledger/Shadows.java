@@ -32,20 +32,27 @@ final class Shadows {
             Window window,
             Lane lane,
             long openedAfterS,
-            LazyTable owners,
-            LazyTable shadow,
+            SpillTable owners,
+            SpillTable shadow,
             Map<Integer, Comparison> parts) {
         Standing.Awaited name() {
             return new Standing.Awaited(window, lane.version());
+        }
+
+        void discard() {
+            owners.discard();
+            shadow.discard();
         }
     }
 
     private final Settings settings;
     private final boolean isRoot;
+    private final RowSpace space;
     private final List<Pending> pending = new ArrayList<>();
     private final ArrayDeque<Comparison> finished = new ArrayDeque<>();
 
-    Shadows(Settings settings, boolean isRoot) {
+    Shadows(Settings settings, boolean isRoot, RowSpace space) {
+        this.space = space;
         this.settings = settings;
         this.isRoot = isRoot;
     }
@@ -56,7 +63,12 @@ final class Shadows {
         if (window.startS() > fromS) {
             for (String version : routing.at(window.startS()).shadows().keySet()) {
                 pending.add(new Pending(
-                        window, Lane.shadowOf(version), fromS, new LazyTable(), new LazyTable(), new TreeMap<>()));
+                        window,
+                        Lane.shadowOf(version),
+                        fromS,
+                        space.shadowTable(),
+                        space.shadowTable(),
+                        new TreeMap<>()));
             }
         }
     }
@@ -97,44 +109,41 @@ final class Shadows {
                 .toList();
     }
 
-    long backlogBytes() {
-        return pending.stream()
-                .mapToLong(each -> each.owners.backlogBytes() + each.shadow.backlogBytes())
-                .sum();
-    }
-
-    boolean tidy() {
-        return pending.stream().anyMatch(each -> each.owners.step() || each.shadow.step());
-    }
-
     void settle(long timeS, Routing routing, Predicate<Window> isFinal, ToLongFunction<Lane> lowestCursorS) {
-        if (isRoot) {
-            pending.removeIf(each -> join(each) || timeS > givesUpAtS(each.window) + LEAST_PATIENCE_S);
-            return;
-        }
         for (Iterator<Pending> open = pending.iterator(); open.hasNext(); ) {
             Pending each = open.next();
-            long closesAtS = settings.closesAtS(each.window);
-            boolean ownersDone = isFinal.test(each.window);
-            Epoch epoch = routing.at(each.window.startS());
-            String version = each.lane.version();
-            if (ownersDone && lowestCursorS.applyAsLong(each.lane) >= closesAtS) {
-                finish(Differences.between(
-                        each.window,
-                        epoch,
-                        version,
-                        closesAtS,
-                        each.owners.get(),
-                        each.shadow.get(),
-                        LISTED_DIFFERENCES));
-                open.remove();
-            } else if (timeS > givesUpAtS(each.window)) {
-                if (ownersDone) { // Otherwise the delay says nothing about the shadow.
-                    finish(new Comparison(each.window, epoch.number(), version, false, closesAtS, 0, 0, 0, List.of()));
-                }
+            boolean ended = isRoot
+                    ? join(each) || timeS > givesUpAtS(each.window) + LEAST_PATIENCE_S
+                    : compare(each, timeS, routing, isFinal.test(each.window), lowestCursorS);
+            if (ended) {
+                each.discard();
                 open.remove();
             }
         }
+    }
+
+    /** Returns whether the comparison has ended. */
+    private boolean compare(
+            Pending each, long timeS, Routing routing, boolean ownersDone, ToLongFunction<Lane> lowestCursorS) {
+        long closesAtS = settings.closesAtS(each.window);
+        Epoch epoch = routing.at(each.window.startS());
+        String version = each.lane.version();
+        if (ownersDone && lowestCursorS.applyAsLong(each.lane) >= closesAtS) {
+            finish(Differences.between(
+                    each.window,
+                    epoch,
+                    version,
+                    closesAtS,
+                    each.owners.rows(),
+                    each.shadow.rows(),
+                    LISTED_DIFFERENCES));
+            return true;
+        }
+        boolean givesUp = timeS > givesUpAtS(each.window);
+        if (givesUp && ownersDone) { // Otherwise the delay says nothing about the shadow.
+            finish(new Comparison(each.window, epoch.number(), version, false, closesAtS, 0, 0, 0, List.of()));
+        }
+        return givesUp;
     }
 
     private long givesUpAtS(Window window) {
@@ -181,8 +190,8 @@ final class Shadows {
                 each.getJson(Window.class),
                 each.getJson(Lane.class),
                 each.getVarint(),
-                new LazyTable().read(each),
-                new LazyTable().read(each),
+                space.shadowTable().read(each),
+                space.shadowTable().read(each),
                 parts(each))));
     }
 

@@ -4,6 +4,8 @@ import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -16,6 +18,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -24,7 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Every window that has rows: the live ones in memory and the sealed ones in the store. An empty window costs nothing. */
+/** Every window that has rows: the live ones in tables and the sealed ones in the store. An empty window costs nothing. */
 final class WindowBook {
     private static final int TRAFFIC_WINDOWS = 3;
 
@@ -32,14 +35,15 @@ final class WindowBook {
     private final Progress progress;
     private final Archive archive;
     private final Restoration restoration;
+    private final RowSpace space;
     private final TreeMap<Window, LiveWindow> live = new TreeMap<>();
     /** Counts by bucket for the newest final smallest windows, by start. */
     private final TreeMap<Long, long[]> traffic = new TreeMap<>();
 
     private long position;
-    private long memoryBytes;
 
-    WindowBook(Settings settings, Progress progress, Archive archive, Restoration restoration) {
+    WindowBook(Settings settings, Progress progress, Archive archive, Restoration restoration, RowSpace space) {
+        this.space = space;
         this.settings = settings;
         this.progress = progress;
         this.archive = archive;
@@ -47,7 +51,7 @@ final class WindowBook {
     }
 
     void add(Window window, Commit commit, Share rows) {
-        LiveWindow target = live.computeIfAbsent(window, LiveWindow::new);
+        LiveWindow target = open(window);
         if (commit.fromS() < settings.closesAtS(window)) {
             target.add(commit.lane().version(), commit.build(), rows);
         } else {
@@ -55,9 +59,13 @@ final class WindowBook {
         }
     }
 
+    private LiveWindow open(Window window) {
+        return live.computeIfAbsent(window, absent -> new LiveWindow(window, space));
+    }
+
     /** On the root: notes rows that a shard holds. */
     void mark(String version, Mark mark) {
-        LiveWindow target = live.computeIfAbsent(mark.window(), LiveWindow::new);
+        LiveWindow target = open(mark.window());
         if (isAmendment(mark)) {
             target.amend(mark.tickS(), version, mark.build(), Share.all(Bytes.EMPTY));
         } else {
@@ -94,11 +102,11 @@ final class WindowBook {
                 each.position = ++position;
             }
             if (seals) {
-                archive.seal(finalHeader(each), each.blocks());
+                Runnable release = each.freeze();
+                archive.seal(finalHeader(each), each.rows(), release);
                 windows.remove();
             }
         }
-        memoryBytes = live.values().stream().mapToLong(LiveWindow::memoryBytes).sum();
     }
 
     /** After an outage, the tick that seals a window, and so its last amendment, is later than its sealing time. */
@@ -106,21 +114,8 @@ final class WindowBook {
         return asOfS >= settings.sealsAtS(window) ? Long.MAX_VALUE : asOfS;
     }
 
-    boolean tidy() {
-        return live.values().stream().anyMatch(LiveWindow::tidy);
-    }
-
-    long backlogBytes() {
-        return live.values().stream().mapToLong(LiveWindow::backlogBytes).sum();
-    }
-
-    /** What the live windows took after the last commit. */
-    long memoryBytes() {
-        return memoryBytes;
-    }
-
     private void noteTraffic(LiveWindow window) {
-        traffic.put(window.window.startS(), window.countsByBucket());
+        traffic.put(window.window.startS(), window.rows().countsByBucket());
         if (traffic.size() > TRAFFIC_WINDOWS) {
             traffic.pollFirstEntry();
         }
@@ -173,14 +168,20 @@ final class WindowBook {
         }
         LiveWindow held = live.get(window);
         WindowHeader stored = held == null ? archive.header(window, false) : null;
-        return stored != null ? stored : finalHeader(held != null ? held : new LiveWindow(window));
+        return stored != null ? stored : finalHeader(window, held);
     }
 
     private WindowHeader finalHeader(LiveWindow held) {
-        boolean sealed = isSealed(held.window);
-        long asOfS = sealed ? settings.sealsAtS(held.window) : progress.committedS(held.window);
-        return held.header(
-                sealed, asOfS, Objects.requireNonNull(epoch(held.window)).number());
+        return finalHeader(held.window, held);
+    }
+
+    private WindowHeader finalHeader(Window window, @Nullable LiveWindow held) {
+        boolean sealed = isSealed(window);
+        long asOfS = sealed ? settings.sealsAtS(window) : progress.committedS(window);
+        long epoch = Objects.requireNonNull(epoch(window)).number();
+        return held == null
+                ? new WindowHeader(window, 1, sealed, asOfS, epoch, 0, List.of(), Map.of())
+                : held.header(sealed, asOfS, epoch);
     }
 
     /** Takes what can still change now. The result reads the disk or encodes the rows, on any thread. */
@@ -191,12 +192,13 @@ final class WindowBook {
             return () -> pending;
         }
         LiveWindow held = live.get(window);
-        WindowHeader header = finalHeader(held != null ? held : new LiveWindow(window));
+        WindowHeader header = finalHeader(window, held);
         if (header.sealed()) {
             return () -> archive.read(header, origin, tenant, traced);
         }
-        Supplier<Bytes> rows = held == null ? () -> Bytes.EMPTY : held.rows(tenant);
-        return () -> new WindowRows(window, header, false, origin, List.of(rows.get()));
+        Rows rows = held == null ? RunSet.NONE : held.rows();
+        return () -> new WindowRows(
+                window, header, false, origin, Selection.of(tenant).from(rows).toList());
     }
 
     /** On a shard: as {@link #read}, for a state that the root has shown. Null if this replica is before it or past it. */
@@ -212,8 +214,9 @@ final class WindowBook {
         if (held == null && isSealed(window)) {
             return read(window, tenant, false);
         }
-        Supplier<List<Bytes>> rows = held == null ? List::of : held.rowsThrough(throughS, tenant);
-        return () -> new WindowRows(window, null, false, Origin.OWN, rows.get());
+        Rows rows = held == null ? RunSet.NONE : held.rowsThrough(throughS);
+        return () -> new WindowRows(
+                window, null, false, Origin.OWN, Selection.of(tenant).from(rows).toList());
     }
 
     long position() {
@@ -255,7 +258,7 @@ final class WindowBook {
         return new History(eras, position, archive.keptFromS(), live.size());
     }
 
-    /** One frame, then one for each live window, so that a snapshot is never in memory whole. */
+    /** One frame, then one for each live window. */
     void write(Consumer<Bytes> frames) {
         Encoder out = new Encoder().putVarint(position).putVarint(live.size());
         archive.write(out);
@@ -277,7 +280,7 @@ final class WindowBook {
             traffic.put(in.getVarint(), in.getJson(long[].class));
         }
         for (int i = 0; i < windows; i++) {
-            LiveWindow each = LiveWindow.read(new Decoder(frames.get()));
+            LiveWindow each = LiveWindow.read(new Decoder(frames.get()), space);
             live.put(each.window, each);
         }
     }

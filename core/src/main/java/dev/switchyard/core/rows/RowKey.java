@@ -106,7 +106,7 @@ public record RowKey(
     }
 
     /** Puts the two separators before every letter, so that keys sort by meter and then by dimensions. */
-    static int rank(byte letter) {
+    public static int rank(byte letter) {
         return (letter + 2) & 0xFF;
     }
 

@@ -5,12 +5,12 @@ import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.ReadBarrier;
+import dev.switchyard.core.ledger.RowSpace;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReporter;
 import dev.switchyard.core.ledger.Standing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
-import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
@@ -18,9 +18,11 @@ import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.ReplicaLog;
+import dev.switchyard.storage.DiskRowFiles;
 import dev.switchyard.storage.Folders;
 import dev.switchyard.storage.RocksSealedStore;
 import dev.switchyard.transport.RpcException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,8 +30,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,13 +50,13 @@ final class LedgerMachine implements ReplicatedMachine {
             ClusterLink link,
             Readers readers,
             RemoteLedger root,
-            LongSupplier memoryLimitBytes,
+            LedgerMemory memory,
             Consumer<LedgerMachine> onClose) {}
 
     /** It has passed its barrier, so any later state is a linearizable answer. */
     private record Parked(Question question, long untilMs, CompletableFuture<Bytes> reply) {}
 
-    private record Open(LedgerState state, WriteBehindStore sealed) {}
+    private record Open(LedgerState state, WriteBehindStore sealed, RowSpace space, DiskRowFiles files) {}
 
     private final GroupId group;
     private final Path folder;
@@ -69,9 +71,6 @@ final class LedgerMachine implements ReplicatedMachine {
     private @Nullable Open open;
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
-    private boolean tidying;
-    /** Whether it has yet to catch up after a start. That goes first, so the rows that no entry needs wait. */
-    private boolean starting;
 
     LedgerMachine(GroupId group, Path folder, Replica replica, Shared node) {
         this.group = group;
@@ -90,7 +89,7 @@ final class LedgerMachine implements ReplicatedMachine {
 
     @Override
     public boolean checksOnRead(String fileName) {
-        return RocksSealedStore.checksOnRead(fileName);
+        return RocksSealedStore.checksOnRead(fileName) || DiskRowFiles.checksOnRead(fileName);
     }
 
     @Override
@@ -98,18 +97,29 @@ final class LedgerMachine implements ReplicatedMachine {
         loop.await(() -> {
             shut();
             WriteBehindStore sealed = new WriteBehindStore(RocksSealedStore.open(folder, snapshot));
+            DiskRowFiles files = new DiskRowFiles(folder.resolve("rows"), snapshot, Loop::nowMs);
+            RowSpace space = new RowSpace(files, node.memory.merges()::execute);
             LedgerState state = new LedgerState(
                     settings,
                     group,
                     node.charter.awaitsRestore(),
                     sealed,
+                    space,
                     problem -> LOG.error("The ledger {}", problem));
-            state.limitMemory(node.memoryLimitBytes.getAsLong());
-            long stateBytes = snapshot == null ? 0 : LedgerSnapshot.read(snapshot, state);
-            open = new Open(state, sealed);
-            starting = true;
+            state.limitMemory(node.memory.shareBytes());
+            open = new Open(state, sealed, space, files);
+            long stateBytes = snapshot == null ? 0 : read(snapshot, state);
             snapshots.restart(state.timeS(), stateBytes);
         });
+    }
+
+    /** Damage must reach the replica as an {@link IOException}, which it can mend. */
+    private static long read(Path snapshot, LedgerState state) throws IOException {
+        try {
+            return LedgerSnapshot.read(snapshot, state);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
     }
 
     @Override
@@ -117,28 +127,13 @@ final class LedgerMachine implements ReplicatedMachine {
         loop.awaitOnEitherThread(() -> {
             state().apply(entry);
             poll();
-            if (snapshots.isDueAfter(entry.length(), state().timeS(), replica.hasMemberBehind())) {
+            // A snapshot would wait for the windows that are being stored, which takes seconds for a large one.
+            boolean waits = replica.hasMemberBehind()
+                    || Objects.requireNonNull(open).sealed.isStoring();
+            if (snapshots.isDueAfter(entry.length(), state().timeS(), waits)) {
                 snapshot(index);
             }
-            starting = starting && isCatchingUp();
-            if (!tidying && !starting) {
-                tidying = true;
-                loop.execute(this::tidy);
-            }
         });
-    }
-
-    private boolean isCatchingUp() {
-        ReplicaStatus status = replica.status();
-        return !status.leading() && !status.loading() && !status.current();
-    }
-
-    /** A step at a time, so that entries and questions get in between. */
-    private void tidy() {
-        tidying = open != null && open.state.tidy();
-        if (tidying) {
-            loop.execute(this::tidy);
-        }
     }
 
     private void snapshot(long index) {
@@ -148,6 +143,7 @@ final class LedgerMachine implements ReplicatedMachine {
         replica.trim(index, into -> {
             snapshots.restart(current.state.timeS(), LedgerSnapshot.write(into, current.state));
             current.sealed.snapshotTo(into);
+            current.files.snapshotTo(into);
         });
     }
 
@@ -202,7 +198,7 @@ final class LedgerMachine implements ReplicatedMachine {
             reply.completeExceptionally(notLeader());
             return;
         }
-        if (question.settled().test(state().reads())) {
+        if (attempt(reply, () -> question.settled().test(state().reads()))) {
             finish(question, state().reads(), reply);
             return;
         }
@@ -243,7 +239,8 @@ final class LedgerMachine implements ReplicatedMachine {
     }
 
     private boolean answer(Parked waiting, LedgerReads reads) {
-        boolean now = waiting.question.ready().test(reads) || Loop.nowMs() >= waiting.untilMs;
+        boolean now =
+                attempt(waiting.reply, () -> waiting.question.ready().test(reads)) || Loop.nowMs() >= waiting.untilMs;
         if (now) {
             finish(waiting.question, reads, waiting.reply);
         }
@@ -251,11 +248,28 @@ final class LedgerMachine implements ReplicatedMachine {
     }
 
     private void finish(Question question, LedgerReads reads, CompletableFuture<Bytes> reply) {
-        Supplier<Bytes> rest = question.answer().apply(reads);
-        if (question.finisher() != null) {
-            reply.completeAsync(() -> finishOffThread(rest), question.finisher().apply(node.readers));
-        } else {
-            reply.complete(rest.get());
+        attempt(reply, () -> {
+            Supplier<Bytes> rest = question.answer().apply(reads);
+            if (question.finisher() != null) {
+                reply.completeAsync(
+                        () -> finishOffThread(rest), question.finisher().apply(node.readers));
+            } else {
+                reply.complete(rest.get());
+            }
+            return true;
+        });
+    }
+
+    /** A read changes nothing, so one that fails, fails alone, and counts as answered. Only a damaged disk stops the node. */
+    private static boolean attempt(CompletableFuture<Bytes> reply, BooleanSupplier read) {
+        try {
+            return read.getAsBoolean();
+        } catch (UncheckedIOException damage) {
+            throw damage;
+        } catch (RuntimeException failure) {
+            LOG.warn("A read of the ledger failed", failure);
+            reply.completeExceptionally(failure);
+            return true;
         }
     }
 
@@ -283,9 +297,13 @@ final class LedgerMachine implements ReplicatedMachine {
     }
 
     private void review() {
+        if (open != null) {
+            open.state.limitMemory(node.memory.shareBytes());
+            node.memory.report(group, open.space.usage());
+            open.files.sweep();
+        }
         LedgerLeader current = leader;
         if (current != null) {
-            state().limitMemory(node.memoryLimitBytes.getAsLong());
             current.retain(node.link.retention());
         }
     }
@@ -308,6 +326,7 @@ final class LedgerMachine implements ReplicatedMachine {
         resign();
         if (open != null) {
             open.sealed.close();
+            open.files.close();
             open = null;
         }
     }
@@ -321,6 +340,7 @@ final class LedgerMachine implements ReplicatedMachine {
             }
         });
         loop.close();
+        node.memory.forget(group);
         node.onClose.accept(this);
     }
 }

@@ -33,9 +33,7 @@ import java.util.stream.LongStream;
 
 /** Serves the ledger's methods from this node's replicas of its groups, while they lead. */
 public final class LedgerService {
-    private static final long MEMORY_LIMIT_BYTES =
-            Long.getLong("switchyard.ledgerMemoryBytes", Runtime.getRuntime().maxMemory() * 2 / 5);
-
+    private final LedgerMemory memory;
     private final Path data;
     private final Charter charter;
     private final Readers readers;
@@ -43,7 +41,9 @@ public final class LedgerService {
     private final Map<GroupId, LedgerMachine> machines = new ConcurrentHashMap<>();
 
     /** The readers finish the answers that would hold up a group's thread. */
-    public LedgerService(Path data, Charter charter, Readers readers, RemoteLedger root, RpcRegistry peerPort) {
+    public LedgerService(
+            Path data, Charter charter, Readers readers, RemoteLedger root, LedgerMemory memory, RpcRegistry peerPort) {
+        this.memory = memory;
         this.data = data;
         this.charter = charter;
         this.readers = readers;
@@ -70,19 +70,10 @@ public final class LedgerService {
     public ReplicatedMachine machine(GroupId group, Replica replica, ClusterLink link) {
         Path folder = data.resolve(group.isLedgerShard() ? "sealed-" + group.shard() : "sealed");
         LedgerMachine.Shared node = new LedgerMachine.Shared(
-                charter, link, readers, root, this::memoryShareBytes, closed -> machines.remove(group, closed));
+                charter, link, readers, root, memory, closed -> machines.remove(group, closed));
         LedgerMachine created = new LedgerMachine(group, folder, replica, node);
         machines.put(group, created);
         return created;
-    }
-
-    private long memoryShareBytes() {
-        return MEMORY_LIMIT_BYTES
-                / Math.max(
-                        1,
-                        machines.keySet().stream()
-                                .filter(GroupId::isLedgerShard)
-                                .count());
     }
 
     public void timelineChanged() {

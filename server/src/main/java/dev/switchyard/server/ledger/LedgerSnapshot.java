@@ -37,7 +37,9 @@ final class LedgerSnapshot {
                 new DataInputStream(new BufferedInputStream(Files.newInputStream(folder.resolve(FILE))))) {
             state.read(() -> {
                 try {
-                    return Bytes.of(in.readNBytes(in.readInt()));
+                    byte[] frame = new byte[in.readInt()];
+                    in.readFully(frame);
+                    return Bytes.of(frame);
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }

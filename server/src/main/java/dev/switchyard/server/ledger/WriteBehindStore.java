@@ -3,6 +3,10 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.ledger.SealedStore;
 import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Window;
@@ -11,17 +15,15 @@ import dev.switchyard.storage.RocksSealedStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes and stores a sealed window on a thread of its own, and serves it from memory meanwhile. */
+/** Encodes and stores a sealed window on a thread of its own, and serves it from its table meanwhile. */
 final class WriteBehindStore implements SealedStore, AutoCloseable {
-    private static final int MAX_UNSTORED = 4;
+    private static final int MAX_UNSTORED = 256;
 
-    private record Unstored(long position, Bytes header, IntFunction<Bytes> blockOf) {}
+    private record Unstored(long position, Bytes header, Rows rows) {}
 
     private final RocksSealedStore store;
     private final Loop writer = new Loop("sealer");
@@ -34,20 +36,26 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
     }
 
     @Override
-    public void seal(Window window, long position, Bytes header, IntFunction<Bytes> blockOf) {
+    public void seal(Window window, long position, Bytes header, Rows rows, Runnable release) {
         if (unstored.size() >= MAX_UNSTORED) {
             drain();
         }
-        unstored.put(window, new Unstored(position, header, blockOf));
+        unstored.put(window, new Unstored(position, header, rows));
         writer.execute(() -> {
-            store.seal(window, position, header, blockOf);
+            store.put(window, position, header, rows.pages(BucketSet.ALL));
             unstored.remove(window);
+            release.run();
         });
     }
 
     @Override
-    public void put(Window window, long position, Bytes header, SortedMap<Integer, Bytes> blocks) {
-        store.put(window, position, header, blocks);
+    public void put(Window window, long position, Bytes header, Source<Page> pages) {
+        store.put(window, position, header, pages);
+    }
+
+    @Override
+    public void putAhead(Window window, Source<Page> pages) {
+        store.putAhead(window, pages);
     }
 
     @Override
@@ -57,15 +65,9 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
     }
 
     @Override
-    public Bytes block(Window window, int bucket) {
+    public Rows rows(Window window) {
         Unstored held = unstored.get(window);
-        return held != null ? held.blockOf.apply(bucket) : store.block(window, bucket);
-    }
-
-    @Override
-    public List<Bytes> blocks(Window window) {
-        Unstored held = unstored.get(window);
-        return held != null ? List.copyOf(SealedStore.byBucket(held.blockOf).values()) : store.blocks(window);
+        return held != null ? held.rows : store.rows(window);
     }
 
     @Override
@@ -89,6 +91,10 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
     @Override
     public SortedStore adjustments() {
         return store.adjustments();
+    }
+
+    boolean isStoring() {
+        return !unstored.isEmpty();
     }
 
     void snapshotTo(Path folder) {

@@ -6,10 +6,12 @@ import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.ledger.ReadBarrier;
+import dev.switchyard.core.ledger.RowSpace;
 import dev.switchyard.core.ledger.SealedStore;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReporter;
 import dev.switchyard.core.ledger.Standing;
+import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     private static final long POLL_MS = 1000;
 
-    public record Snapshot(List<Bytes> frames, MemorySealedStore sealed) {}
+    public record Snapshot(List<Bytes> frames, MemorySealedStore sealed, HeapFiles files) {}
 
     /** If {@code settled} holds, the answer can never change, and needs no barrier. With no offer, it writes nothing. */
     public record Question<T>(@Nullable Offer offer, Predicate<LedgerReads> settled, Function<LedgerReads, T> answer) {
@@ -38,6 +40,7 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
 
     private final Node node;
     private MemorySealedStore sealed = new MemorySealedStore();
+    private HeapFiles files = new HeapFiles();
     private LedgerState state;
     private @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
@@ -46,13 +49,21 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     LedgerReplica(Node node, ModelLog<Snapshot> log) {
         super(node.machine, log);
         this.node = node;
-        state = emptyState(node.cluster.charter.settings(), log.group, sealed);
+        state = emptyState();
         node.onTimeline(this::poll);
     }
 
     /** A ledger that fails the run if it ever has to refuse a commit. */
     public static LedgerState emptyState(Settings settings, GroupId group, SealedStore sealed) {
-        return new LedgerState(settings, group, false, sealed, alarm -> {
+        return emptyState(settings, group, sealed, new HeapFiles());
+    }
+
+    private LedgerState emptyState() {
+        return emptyState(node.cluster.charter.settings(), log.group, sealed, files);
+    }
+
+    public static LedgerState emptyState(Settings settings, GroupId group, SealedStore sealed, HeapFiles files) {
+        return new LedgerState(settings, group, false, sealed, new RowSpace(files, Runnable::run), alarm -> {
             throw new IllegalStateException("the ledger " + alarm);
         });
     }
@@ -66,7 +77,8 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
         leader = null;
         barrier = newBarrier();
         sealed = snapshot == null ? new MemorySealedStore() : snapshot.sealed.copy();
-        state = emptyState(node.cluster.charter.settings(), log.group, sealed);
+        files = snapshot == null ? new HeapFiles() : snapshot.files.copy();
+        state = emptyState();
         if (snapshot != null) {
             state.read(snapshot.frames.iterator()::next);
         }
@@ -79,7 +91,7 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
         if (world.chance(0.004)) {
             List<Bytes> frames = new ArrayList<>();
             state.write(frames::add);
-            trim(index, new Snapshot(frames, sealed.copy()));
+            trim(index, new Snapshot(frames, sealed.copy(), files.copy()));
         }
     }
 

@@ -2,25 +2,32 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.ledger.SealedStore;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link SealedStore} in a map. */
 public final class MemorySealedStore implements SealedStore {
-    private record Stored(long position, Bytes header, SortedMap<Integer, Bytes> blocks) {}
+    private record Stored(long position, Bytes header, List<Page> pages) {}
 
+    private final Map<Window, List<Page>> ahead = new TreeMap<>();
     private final Map<Window, Stored> windows = new TreeMap<>();
     private final MemorySortedStore adjustments = new MemorySortedStore();
 
     public MemorySealedStore copy() {
         MemorySealedStore copy = new MemorySealedStore();
         copy.windows.putAll(windows);
+        copy.ahead.putAll(ahead);
         copy.adjustments.putAll(adjustments);
         return copy;
     }
@@ -31,8 +38,10 @@ public final class MemorySealedStore implements SealedStore {
     }
 
     @Override
-    public void put(Window window, long position, Bytes header, SortedMap<Integer, Bytes> blocks) {
-        if (windows.putIfAbsent(window, new Stored(position, header, blocks)) != null) {
+    public void put(Window window, long position, Bytes header, Source<Page> pages) {
+        putAhead(window, pages);
+        if (windows.putIfAbsent(window, new Stored(position, header, Objects.requireNonNull(ahead.remove(window))))
+                != null) {
             throw new IllegalStateException(window + " was sealed twice");
         }
     }
@@ -44,15 +53,29 @@ public final class MemorySealedStore implements SealedStore {
     }
 
     @Override
-    public Bytes block(Window window, int bucket) {
-        Stored stored = windows.get(window);
-        return stored == null ? Bytes.EMPTY : stored.blocks.getOrDefault(bucket, Bytes.EMPTY);
+    public void putAhead(Window window, Source<Page> pages) {
+        ahead.put(
+                window,
+                Source.<Page>of(ahead.getOrDefault(window, List.of()))
+                        .then(() -> pages)
+                        .toList());
     }
 
     @Override
-    public List<Bytes> blocks(Window window) {
+    public Rows rows(Window window) {
         Stored stored = windows.get(window);
-        return stored == null ? List.of() : List.copyOf(stored.blocks.values());
+        List<Page> pages = stored == null ? List.of() : stored.pages;
+        return new Rows() {
+            @Override
+            public Source<Page> pages(BucketSet buckets) {
+                return Source.<Page>of(pages).filter(page -> buckets.contains(page.bucket()));
+            }
+
+            @Override
+            public Source<Bytes> of(String tenant) {
+                return Source.<Page>of(pages).map(page -> RowReader.rowsOf(tenant, page.rows()));
+            }
+        };
     }
 
     @Override

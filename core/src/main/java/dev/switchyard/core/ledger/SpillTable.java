@@ -1,0 +1,181 @@
+package dev.switchyard.core.ledger;
+
+import dev.switchyard.core.spill.Grouping;
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.Run;
+import dev.switchyard.core.spill.RunSet;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Any number of rows. New ones are only appended. They become runs on the heap, which its {@link RowSpace} adds up into
+ * files on other threads. How they lie differs between replicas, and no answer depends on it.
+ */
+final class SpillTable {
+    private static final int OWN_BYTES = 300;
+
+    final boolean shadow;
+
+    private final RowSpace space;
+    private final long number;
+    /** Only ever appended to, so what {@link #rows} gave out stays as it was. */
+    private Encoder loose = new Encoder(0);
+
+    private List<Run> runs = List.of();
+    private long runRowBytes;
+    private long runIndexBytes;
+    private long chargedRowBytes;
+    private long chargedOtherBytes;
+
+    SpillTable(RowSpace space, long number, boolean shadow) {
+        this.space = space;
+        this.number = number;
+        this.shadow = shadow;
+        charge();
+    }
+
+    void add(Share share) {
+        if (share.rows().length() <= RunSet.LOOSE_BYTES / 8) {
+            append(share.own());
+        } else {
+            Page.cut(share.rows(), RunSet.LOOSE_BYTES / 8)
+                    .forEach(piece -> append(new Share(piece, share.buckets()).own()));
+        }
+    }
+
+    private void append(Bytes rows) {
+        if (loose.size() > 0 && loose.size() + rows.length() > RunSet.LOOSE_BYTES) {
+            Run grouped = Grouping.byBucket(loose.bytes());
+            loose = new Encoder(0);
+            replace(List.of(), List.of(grouped));
+        }
+        loose.putRaw(rows);
+        charge();
+        space.relieve();
+    }
+
+    /** Moves another table's rows here, and discards it. */
+    void takeAll(SpillTable other) {
+        List<Run> moved = other.runs;
+        space.abandonMerge(other);
+        other.replace(moved, List.of());
+        Bytes rest = other.loose.bytes();
+        other.discard();
+        if (!moved.isEmpty()) {
+            replace(List.of(), moved);
+        }
+        add(Share.all(rest));
+    }
+
+    /** It reads every row. */
+    SpillTable copy() {
+        SpillTable copy = shadow ? space.shadowTable() : space.table();
+        rows().pages(BucketSet.ALL).forEach(page -> copy.add(Share.all(page.rows())));
+        return copy;
+    }
+
+    /** Removes the rows of some buckets. */
+    void drop(BucketSet buckets) {
+        BucketSet kept = buckets.complement();
+        space.abandonMerge(this);
+        loose = new Encoder(0).putRaw(new Share(loose.bytes(), kept).own());
+        replace(runs, runs.stream().map(run -> run.only(kept)).toList());
+    }
+
+    /** The rows as they are now, for any thread. It is quick. Read them soon, or {@link #freeze} the table first. */
+    RunSet rows() {
+        return new RunSet(runs, List.of(loose.bytes()));
+    }
+
+    /** For after the last row. Its files stay until some thread runs the result, which discards it. */
+    Runnable freeze() {
+        space.abandonMerge(this);
+        if (space.holdsManyFrozen()) {
+            spill(List.of());
+        }
+        return space.freeze(this);
+    }
+
+    /** The last call. */
+    void discard() {
+        space.remove(this);
+    }
+
+    List<Run> runs() {
+        return runs;
+    }
+
+    long heapRowBytes() {
+        return chargedRowBytes;
+    }
+
+    long memoryBytes() {
+        return chargedRowBytes + chargedOtherBytes;
+    }
+
+    /** Writes the rows on the heap to a file, but for those of some runs. */
+    void spill(List<Run> except) {
+        List<Run> onHeap = runs.stream()
+                .filter(run -> run.heapRowBytes() > 0 && !except.contains(run))
+                .toList();
+        if (loose.size() > 0 || !onHeap.isEmpty()) {
+            Run spilled = new RunSet(onHeap, List.of(loose.bytes())).writeTo(space.files());
+            loose = new Encoder(0);
+            replace(onHeap, List.of(spilled));
+        }
+    }
+
+    /** It deletes no file. */
+    void replace(List<Run> old, List<Run> others) {
+        List<Run> now = new ArrayList<>(runs);
+        now.removeAll(old);
+        now.addAll(others);
+        runs = List.copyOf(now);
+        runRowBytes = runs.stream().mapToLong(Run::heapRowBytes).sum();
+        runIndexBytes = runs.stream().mapToLong(Run::indexBytes).sum();
+        charge();
+        space.runsChanged(this);
+    }
+
+    private void charge() {
+        long rowBytes = runRowBytes + loose.array().length;
+        long otherBytes = OWN_BYTES + runIndexBytes;
+        space.charge(rowBytes - chargedRowBytes, otherBytes - chargedOtherBytes);
+        chargedRowBytes = rowBytes;
+        chargedOtherBytes = otherBytes;
+    }
+
+    /** Only names it: its space writes the rows. */
+    void write(Encoder out) {
+        if (!space.hasRowsInline()) {
+            out.putVarint(number);
+            return;
+        }
+        Encoder all = new Encoder();
+        rows().pages(BucketSet.ALL)
+                .forEach(page -> Page.sorted(page.bucket(), page.rows()).forEach(sorted -> all.putRaw(sorted.rows())));
+        out.putBytes(all.bytes());
+    }
+
+    /** Takes the rows that {@link #write} named, or those that a release before 0.3.0 wrote in their place. */
+    SpillTable read(Decoder in) {
+        if (space.hasRowsInline()) {
+            add(Share.all(in.getBytes()));
+        } else {
+            takeAll(space.stored(in.getVarint()));
+        }
+        return this;
+    }
+
+    /** A frame for each run, so that a snapshot is never in memory whole. */
+    void writeRows(Consumer<Bytes> frames) {
+        frames.accept(new Encoder().putVarint(number).putVarint(runs.size()).bytes());
+        frames.accept(loose.bytes());
+        runs.forEach(run -> frames.accept(run.write(new Encoder()).bytes()));
+    }
+}

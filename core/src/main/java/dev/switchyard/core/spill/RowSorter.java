@@ -1,0 +1,90 @@
+package dev.switchyard.core.spill;
+
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.protocol.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Adds up and sorts any number of rows in a few megabytes. Each row is in a numbered group, which stands for its bucket. */
+public final class RowSorter implements AutoCloseable {
+    private static final int BUFFER_BYTES = 2 << 20;
+    private static final int GROUP_BYTES = 128;
+    private static final int FAN_IN = 48;
+
+    private final RowFiles files;
+    private final Map<Integer, List<Bytes>> buffered = new TreeMap<>();
+    private final List<Run> runs = new ArrayList<>();
+    private long bufferedBytes;
+    private int mergedRuns;
+
+    public RowSorter(RowFiles files) {
+        this.files = files;
+    }
+
+    public void add(int group, Bytes block) {
+        Page.cut(block, BUFFER_BYTES / 2).forEach(piece -> {
+            buffered.computeIfAbsent(group, first -> new ArrayList<>()).add(Bytes.of(piece.copy()));
+            bufferedBytes += GROUP_BYTES + piece.length();
+            if (bufferedBytes >= BUFFER_BYTES) {
+                spill();
+            }
+        });
+    }
+
+    private void spill() {
+        runs.add(write(sortBuffer()));
+        buffered.clear();
+        bufferedBytes = 0;
+        List<Run> small = runs.subList(mergedRuns, runs.size());
+        if (small.size() == FAN_IN) {
+            Run merged = write(PageMerge.of(small.stream().map(Run::everyPage).toList()));
+            small.forEach(Run::delete);
+            small.clear();
+            runs.add(merged);
+            mergedRuns++;
+        }
+    }
+
+    private Run write(Source<Page> pages) {
+        return RunWriter.toFile(files).addAll(pages).finish(new long[0]);
+    }
+
+    private Source<Page> sortBuffer() {
+        return Source.<Integer>of(List.copyOf(buffered.keySet())).flatMap(group -> {
+            RowTable sums = new RowTable();
+            buffered.getOrDefault(group, List.of()).forEach(sums::addAll);
+            return Source.of(Page.sorted(group, sums.encode()));
+        });
+    }
+
+    /** After the last row: sorted pages, in order of group. */
+    public Source<Page> pages() {
+        List<Source<Page>> sources = new ArrayList<>(List.of(sortBuffer()));
+        runs.forEach(run -> sources.add(run.everyPage()));
+        return PageMerge.of(sources);
+    }
+
+    /** About what it holds while its pages are read. */
+    public long memoryBytes() {
+        return 2 * bufferedBytes
+                + runs.stream()
+                        .mapToLong(run -> 3L * Page.BYTES + run.indexBytes())
+                        .sum();
+    }
+
+    public long fileBytes() {
+        return runs.stream().mapToLong(Run::bytes).sum();
+    }
+
+    /** Leaves it empty. */
+    @Override
+    public void close() {
+        runs.forEach(Run::delete);
+        runs.clear();
+        mergedRuns = 0;
+        buffered.clear();
+        bufferedBytes = 0;
+    }
+}

@@ -1,0 +1,193 @@
+package dev.switchyard.storage;
+
+import dev.switchyard.core.spill.RowFiles;
+import dev.switchyard.core.spill.RowsGoneException;
+import dev.switchyard.protocol.Bytes;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows in files of one folder, which always starts empty or from a snapshot, so nothing here is synced. No file stays
+ * open, since there may be thousands. A deleted file lasts until nobody has read it for a while, so readers need no locks.
+ */
+public final class DiskRowFiles implements RowFiles, AutoCloseable {
+    private static final String PREFIX = "rows-";
+    /** Shorter than Linux's wait before it writes a file out, so most short-lived ones never reach the disk. */
+    private static final long LINGER_MS = 15_000;
+    /** A draft whose writer failed is never finished. */
+    private static final long DRAFT_LINGER_MS = 600_000;
+
+    private final Path folder;
+    private final @Nullable Path snapshot;
+    private final LongSupplier nowMs;
+    private final Map<Long, Entry> entries = new HashMap<>();
+    private long nextId;
+    private volatile boolean closed;
+
+    private enum State {
+        DRAFT,
+        LIVE,
+        DELETED,
+        GONE
+    }
+
+    /** Discards what the folder holds. The snapshot must be on the same file system. */
+    public DiskRowFiles(Path folder, @Nullable Path snapshot, LongSupplier nowMs) throws IOException {
+        this.folder = folder;
+        this.snapshot = snapshot;
+        this.nowMs = nowMs;
+        Folders.delete(folder);
+        Files.createDirectories(folder);
+    }
+
+    /** Whether a snapshot's file is one of these, which have checksums that every read checks. */
+    public static boolean checksOnRead(String fileName) {
+        return fileName.startsWith(PREFIX);
+    }
+
+    @Override
+    public Draft create() {
+        return add();
+    }
+
+    @Override
+    public Stored open(long id) {
+        if (snapshot == null) {
+            throw new IllegalStateException("there is no snapshot");
+        }
+        Entry entry = add();
+        try {
+            Files.createLink(entry.path(), snapshot.resolve(PREFIX + id));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return entry.finish();
+    }
+
+    private synchronized Entry add() {
+        Entry entry = new Entry(nextId++);
+        entries.put(entry.id, entry);
+        return entry;
+    }
+
+    private synchronized List<Entry> all() {
+        return new ArrayList<>(entries.values());
+    }
+
+    /** Links every file that is finished and not deleted. */
+    public void snapshotTo(Path flatFolder) throws IOException {
+        for (Entry entry : all()) {
+            if (entry.state == State.LIVE) {
+                Files.createLink(flatFolder.resolve(PREFIX + entry.id), entry.path());
+            }
+        }
+    }
+
+    /** Frees the room of deleted files. Call it every second or so. */
+    public void sweep() {
+        for (Entry entry : all()) {
+            State state = entry.state;
+            long idleMs = nowMs.getAsLong() - entry.usedMs;
+            if (state == State.DELETED ? idleMs > LINGER_MS : state == State.DRAFT && idleMs > DRAFT_LINGER_MS) {
+                entry.state = State.GONE;
+                entry.unlink();
+                synchronized (this) {
+                    entries.remove(entry.id);
+                }
+            }
+        }
+    }
+
+    /** Once it returns, nothing more is written, and no read gives the bytes of a later user of the folder. */
+    @Override
+    public void close() {
+        closed = true;
+        for (Entry entry : all()) {
+            synchronized (entry) {
+                entry.state = State.GONE;
+            }
+        }
+    }
+
+    private final class Entry implements Draft, Stored {
+        final long id;
+        volatile State state = State.DRAFT;
+        volatile long usedMs = nowMs.getAsLong();
+
+        Entry(long id) {
+            this.id = id;
+        }
+
+        Path path() {
+            return folder.resolve(PREFIX + id);
+        }
+
+        @Override
+        public long id() {
+            return id;
+        }
+
+        @Override
+        public synchronized void append(Bytes bytes) {
+            use();
+            try (FileOutputStream out = new FileOutputStream(path().toFile(), true)) {
+                out.write(bytes.array(), bytes.offset(), bytes.length());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public Stored finish() {
+            use();
+            state = State.LIVE;
+            return this;
+        }
+
+        @Override
+        public Bytes read(long offset, int length) {
+            use();
+            byte[] bytes = new byte[length];
+            try (RandomAccessFile in = new RandomAccessFile(path().toFile(), "r")) {
+                in.seek(offset);
+                in.readFully(bytes);
+            } catch (IOException e) {
+                use();
+                throw new UncheckedIOException(e);
+            }
+            use();
+            return Bytes.of(bytes);
+        }
+
+        void unlink() {
+            try {
+                Files.deleteIfExists(path());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private void use() {
+            usedMs = nowMs.getAsLong();
+            if (closed || state == State.GONE) {
+                throw new RowsGoneException("the rows have been replaced since the read began");
+            }
+        }
+
+        @Override
+        public void delete() {
+            usedMs = nowMs.getAsLong();
+            state = State.DELETED;
+        }
+    }
+}
