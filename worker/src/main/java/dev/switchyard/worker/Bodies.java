@@ -69,7 +69,7 @@ public final class Bodies {
             out.putBoolean(audit != null);
             if (audit != null) {
                 out.putVarint(audit.window().sizeS()).putSigned(audit.window().startS());
-                out.putBytes(Bytes.of(audit.buckets().toBytes()));
+                out.putBytes(Bytes.of(audit.buckets().toBytes())).putVarint(audit.backfilledThrough());
             }
             return out.putRaw(from.encode()).bytes();
         }
@@ -84,7 +84,8 @@ public final class Bodies {
         private static Task.Scope getScope(Decoder in) {
             return new Task.Scope(
                     new Window(in.getVarint(), in.getSigned()),
-                    BucketSet.fromBytes(in.getBytes().copy()));
+                    BucketSet.fromBytes(in.getBytes().copy()),
+                    in.getVarint());
         }
     }
 

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "backup",
         description = {
-            "Save every sealed window to a file, while the cluster runs.",
+            "Save every sealed window and adjustment to a file, while the cluster runs.",
             "If the file is an earlier backup of this cluster, only what was sealed since is fetched."
         })
 public final class BackupCommand extends ClusterCommand {
@@ -49,6 +49,7 @@ public final class BackupCommand extends ClusterCommand {
                 copyEarlier(start, draft);
             }
             fetch(api, start.history().position(), draft);
+            fetchAdjustments(api, start.adjustedThrough(), draft);
             append(
                     new End(
                             written.windows(),
@@ -76,6 +77,9 @@ public final class BackupCommand extends ClusterCommand {
                 throw Failure.refused(
                         file + " is a backup of another cluster, and is never overwritten; name a new file");
             }
+            if (record instanceof BackupRecord.Adjusted) {
+                append(record, draft);
+            }
             if (record instanceof Sealed sealed) {
                 Window window = sealed.header().window();
                 if (window.startS() >= now.history().keptFromS().getOrDefault(window.sizeS(), Long.MIN_VALUE)) {
@@ -96,6 +100,15 @@ public final class BackupCommand extends ClusterCommand {
                     draft);
         }
         fetched = written.windows() - copied;
+    }
+
+    private void fetchAdjustments(ClusterApi api, long throughPosition, OutputStream draft) {
+        for (long before = -1; before < written.adjustedThrough() && written.adjustedThrough() < throughPosition; ) {
+            before = written.adjustedThrough();
+            append(
+                    Bytes.of(api.getBytes("/v1/backup/adjustments?after=" + before + "&through=" + throughPosition)),
+                    draft);
+        }
     }
 
     private void append(BackupRecord record, OutputStream draft) {

@@ -9,6 +9,7 @@ import dev.switchyard.core.control.Status;
 import dev.switchyard.protocol.Json;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -125,6 +126,11 @@ final class Operator {
     /** For a read that costs the cluster too much to try again unasked. */
     <T> T getOnce(String path, Duration timeout, Class<T> type) {
         return node.withPatience(Duration.ZERO).withTimeout(timeout).get(path, type);
+    }
+
+    /** For a long call that is not a command. */
+    JsonNode postOnce(String path, Duration timeout) {
+        return node.withPatience(Duration.ZERO).withTimeout(timeout).post(path, Map.of(), JsonNode.class);
     }
 
     Outcome execute(Command command) {

@@ -2,6 +2,8 @@ package dev.switchyard.core.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.backup.BackupRecord.Adjusted;
 import dev.switchyard.core.backup.BackupRecord.End;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
@@ -23,7 +25,8 @@ public final class BackupFormat {
     /** One call for the next frames gets about this much. */
     public static final int PAGE_BYTES = 2 << 20;
 
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
+    private static final int BEFORE_ADJUSTMENTS = 1;
     private static final byte[] MAGIC = "switchyard backup\n".getBytes(UTF_8);
     static final int PREAMBLE_BYTES = MAGIC.length + 1;
     static final int FRAME_HEAD_BYTES = 2 * Long.BYTES;
@@ -31,6 +34,7 @@ public final class BackupFormat {
     private static final int START = 1;
     private static final int SEALED = 2;
     private static final int END = 3;
+    private static final int ADJUSTED = 4;
 
     private BackupFormat() {}
 
@@ -44,7 +48,7 @@ public final class BackupFormat {
         }
         Decoder in = new Decoder(bytes);
         in.skip(MAGIC.length);
-        in.expectFormat(FORMAT, "the backup");
+        in.expectFormat(bytes.array()[in.position()] == BEFORE_ADJUSTMENTS ? BEFORE_ADJUSTMENTS : FORMAT, "the backup");
     }
 
     public static void writeFrame(BackupRecord record, Encoder out) {
@@ -52,6 +56,8 @@ public final class BackupFormat {
         if (record instanceof Sealed sealed) {
             sealed.header().write(body.putByte(SEALED));
             body.putList(sealed.blocks(), body::putBytes);
+        } else if (record instanceof Adjusted adjusted) {
+            adjusted.block().write(body.putByte(ADJUSTED));
         } else {
             body.putByte(record instanceof Start ? START : END).putJson(record);
         }
@@ -91,6 +97,7 @@ public final class BackupFormat {
         return switch (in.getByte()) {
             case START -> in.getJson(Start.class);
             case SEALED -> new Sealed(WindowHeader.read(in), in.getList(Decoder::getBytes));
+            case ADJUSTED -> new Adjusted(AdjustmentBlock.read(in));
             case END -> in.getJson(End.class);
             default -> throw new MalformedException("a record is of an unknown kind");
         };

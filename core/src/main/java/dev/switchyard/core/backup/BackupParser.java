@@ -1,5 +1,7 @@
 package dev.switchyard.core.backup;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.backup.BackupRecord.Adjusted;
 import dev.switchyard.core.backup.BackupRecord.End;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
@@ -19,6 +21,8 @@ public final class BackupParser {
     private @Nullable Start start;
     private long windows;
     private long position;
+    private long adjustedThrough;
+
     private boolean ended;
 
     /** Where the next slice must begin. */
@@ -37,6 +41,11 @@ public final class BackupParser {
     /** The position of the last window. */
     public long position() {
         return position;
+    }
+
+    /** The position of the last adjustment. */
+    public long adjustedThrough() {
+        return adjustedThrough;
     }
 
     public boolean hasEnded() {
@@ -88,6 +97,13 @@ public final class BackupParser {
         require(record != null && (record instanceof Start) == (start == null), "its records are out of order");
         if (record instanceof End end) {
             require(end.windows() == windows, "it should hold " + end.windows() + " windows, and holds " + windows);
+            require(start != null && start.adjustedThrough() == adjustedThrough, "it lacks its last adjustments");
+        } else if (record instanceof Adjusted adjusted && start != null) {
+            AdjustmentBlock block = adjusted.block();
+            require(
+                    block.position() > adjustedThrough && block.lastPosition() <= start.adjustedThrough(),
+                    "its adjustments are out of order");
+            block.check();
         } else if (record instanceof Sealed sealed && start != null) {
             WindowHeader header = sealed.header();
             Window window = header.window();
@@ -111,6 +127,8 @@ public final class BackupParser {
         } else if (record instanceof Sealed sealed) {
             windows++;
             position = sealed.header().position();
+        } else if (record instanceof Adjusted adjusted) {
+            adjustedThrough = adjusted.block().lastPosition();
         } else {
             ended = true;
         }
@@ -128,6 +146,9 @@ public final class BackupParser {
         if (start != null) {
             out.putJson(start);
         }
+        if (holdsAdjustments()) {
+            out.putVarint(adjustedThrough);
+        }
     }
 
     public static BackupParser read(Decoder in) {
@@ -138,6 +159,12 @@ public final class BackupParser {
         parser.ended = in.getBoolean();
         parser.unparsed.putRaw(in.getBytes());
         parser.start = in.getBoolean() ? in.getJson(Start.class) : null;
+        parser.adjustedThrough = parser.holdsAdjustments() ? in.getVarint() : 0;
         return parser;
+    }
+
+    /** No backup that an earlier release has restored does, so its stored state reads as before. */
+    private boolean holdsAdjustments() {
+        return start != null && start.adjustedThrough() > 0;
     }
 }

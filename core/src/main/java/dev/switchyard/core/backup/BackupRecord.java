@@ -1,5 +1,6 @@
 package dev.switchyard.core.backup;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.control.Retention;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.rows.RowReader;
@@ -13,11 +14,21 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** What a backup is made of: one {@link Start}, the sealed windows that have rows in order of position, one {@link End}. */
+/**
+ * What a backup is made of: one {@link Start}, the sealed windows that have rows and the adjustments, each in order of
+ * position, and one {@link End}.
+ */
 public sealed interface BackupRecord {
-    record Start(String clusterId, Settings settings, Retention retention, History history) implements BackupRecord {
+    /** @param adjustedThrough the position of the newest adjustment; 0 if there is none */
+    record Start(String clusterId, Settings settings, Retention retention, History history, long adjustedThrough)
+            implements BackupRecord {
         public Start {
             Stream.of(clusterId, settings, retention, history).forEach(Objects::requireNonNull);
+        }
+
+        /** Of a history without adjustments. */
+        public Start(String clusterId, Settings settings, Retention retention, History history) {
+            this(clusterId, settings, retention, history, 0);
         }
     }
 
@@ -40,6 +51,8 @@ public sealed interface BackupRecord {
             return found;
         }
     }
+
+    record Adjusted(AdjustmentBlock block) implements BackupRecord {}
 
     /**
      * Without it, the backup is cut short.

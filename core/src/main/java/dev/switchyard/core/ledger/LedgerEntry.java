@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Advance;
@@ -25,11 +26,27 @@ public record LedgerEntry(
         List<ShardReport> reports,
         List<Cursors.Cursor> root,
         List<Window> expire,
-        @Nullable RestoreSlice restore) {
+        @Nullable RestoreSlice restore,
+        List<AdjustmentSlice> adjustments) {
     private static final int FORMAT = 1;
 
     /** Adds the parts of a sharded ledger at the end. */
     private static final int SHARDED_FORMAT = 2;
+
+    /** Adds adjustments after those. */
+    private static final int ADJUSTMENTS_FORMAT = 3;
+
+    /** Without adjustments. */
+    public LedgerEntry(
+            long id,
+            @Nullable Advance advance,
+            List<Commit> commits,
+            List<ShardReport> reports,
+            List<Cursors.Cursor> root,
+            List<Window> expire,
+            @Nullable RestoreSlice restore) {
+        this(id, advance, commits, reports, root, expire, restore, List.of());
+    }
 
     boolean movesCursors() {
         return advance != null || !commits.isEmpty() || !reports.isEmpty() || !root.isEmpty();
@@ -37,8 +54,10 @@ public record LedgerEntry(
 
     public Bytes encode() {
         Encoder out = new Encoder(64 + commits.stream().mapToInt(Commit::bytes).sum());
-        boolean sharded = !reports.isEmpty() || !root.isEmpty();
-        out.putByte(sharded ? SHARDED_FORMAT : FORMAT).putFixed(id).putBoolean(advance != null);
+        int format = !adjustments.isEmpty()
+                ? ADJUSTMENTS_FORMAT
+                : reports.isEmpty() && root.isEmpty() ? FORMAT : SHARDED_FORMAT;
+        out.putByte(format).putFixed(id).putBoolean(advance != null);
         if (advance != null) {
             advance.write(out);
         }
@@ -48,15 +67,19 @@ public record LedgerEntry(
         if (restore != null) {
             restore.write(out);
         }
-        if (sharded) {
+        if (format >= SHARDED_FORMAT) {
             out.putList(reports, out::putJson).putList(root, cursor -> cursor.write(out));
+        }
+        if (format >= ADJUSTMENTS_FORMAT) {
+            out.putList(adjustments, slice -> slice.write(out));
         }
         return out.bytes();
     }
 
     public static LedgerEntry decode(Bytes bytes) {
-        boolean sharded = new Decoder(bytes).getByte() == SHARDED_FORMAT;
-        Decoder in = new Decoder(bytes).expectFormat(sharded ? SHARDED_FORMAT : FORMAT, "a ledger entry");
+        int format = Math.max(FORMAT, Math.min(ADJUSTMENTS_FORMAT, new Decoder(bytes).getByte()));
+        boolean sharded = format >= SHARDED_FORMAT;
+        Decoder in = new Decoder(bytes).expectFormat(format, "a ledger entry");
         long id = in.getFixed();
         Advance advance = in.getBoolean() ? Advance.read(in) : null;
         List<Commit> commits = in.getList(Commit::read);
@@ -64,6 +87,8 @@ public record LedgerEntry(
         RestoreSlice restore = in.getBoolean() ? RestoreSlice.read(in) : null;
         List<ShardReport> reports = sharded ? in.getList(report -> report.getJson(ShardReport.class)) : List.of();
         List<Cursors.Cursor> root = sharded ? in.getList(Cursors.Cursor::read) : List.of();
-        return new LedgerEntry(id, advance, commits, reports, root, expire, restore);
+        List<AdjustmentSlice> adjustments =
+                format >= ADJUSTMENTS_FORMAT ? in.getList(AdjustmentSlice::read) : List.of();
+        return new LedgerEntry(id, advance, commits, reports, root, expire, restore, adjustments);
     }
 }

@@ -124,7 +124,8 @@ public final class LedgerLeader {
         long id = nextId++;
         inFlight.put(id, new Sent(nowMs, requests));
         Offer all = Offer.join(requests.stream().map(Request::offer).toList());
-        LedgerEntry entry = new LedgerEntry(id, advance, all.commits(), all.reports(), root, expire, all.slice());
+        LedgerEntry entry = new LedgerEntry(
+                id, advance, all.commits(), all.reports(), root, expire, all.slice(), all.adjustments());
         log.append(entry.encode(), () -> doubt(id));
         root = List.of();
         expire = List.of();

@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.protocol.Json;
@@ -12,20 +13,25 @@ import org.jspecify.annotations.Nullable;
 public record Offer(
         List<Commit> commits,
         List<ShardReport> reports,
+        List<AdjustmentSlice> adjustments,
         @Nullable RestoreSlice slice) {
     /** For a read that must see every tick and epoch that the leader knows. */
     public static final Offer NOTHING = of(List.of());
 
     public static Offer of(List<Commit> commits) {
-        return new Offer(commits, List.of(), null);
+        return new Offer(commits, List.of(), List.of(), null);
     }
 
     public static Offer of(ShardReport report) {
-        return new Offer(List.of(), List.of(report), null);
+        return new Offer(List.of(), List.of(report), List.of(), null);
     }
 
     public static Offer of(RestoreSlice slice) {
-        return new Offer(List.of(), List.of(), slice);
+        return new Offer(List.of(), List.of(), List.of(), slice);
+    }
+
+    public static Offer of(AdjustmentSlice adjustments) {
+        return new Offer(List.of(), List.of(), List.of(adjustments), null);
     }
 
     /** At most one of them may have a slice. */
@@ -33,6 +39,7 @@ public record Offer(
         return new Offer(
                 offers.stream().flatMap(offer -> offer.commits.stream()).toList(),
                 offers.stream().flatMap(offer -> offer.reports.stream()).toList(),
+                offers.stream().flatMap(offer -> offer.adjustments.stream()).toList(),
                 offers.stream()
                         .map(Offer::slice)
                         .filter(Objects::nonNull)
@@ -46,7 +53,7 @@ public record Offer(
                         commits.stream().mapToLong(Commit::toS),
                         reports.stream().mapToLong(ShardReport::timeS))
                 .max()
-                .orElse(slice == null ? 0 : 1);
+                .orElse(slice == null && adjustments.isEmpty() ? 0 : 1);
     }
 
     /** Roughly. A slice counts as a full entry, since an entry holds only one. */
@@ -54,6 +61,9 @@ public record Offer(
         return slice != null
                 ? LedgerLeader.MAX_COMMIT_BYTES
                 : commits.stream().mapToInt(Commit::bytes).sum()
+                        + adjustments.stream()
+                                .mapToInt(each -> each.bytes().length())
+                                .sum()
                         + reports.stream()
                                 .mapToInt(report -> Json.encode(report).length())
                                 .sum();

@@ -17,6 +17,7 @@ import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
@@ -56,7 +57,12 @@ final class Restoration {
     /** The earlier clusters, oldest first. */
     List<Era> eras() {
         Start start = parser.start();
-        return start == null || isAwaited() ? List.of() : start.history().eras();
+        if (start == null || isAwaited()) {
+            return List.of();
+        }
+        List<Era> eras = new ArrayList<>(start.history().eras());
+        eras.set(eras.size() - 1, start.history().newest().of(start.clusterId()));
+        return eras;
     }
 
     /** Null unless the window was restored. */
@@ -142,7 +148,7 @@ final class Restoration {
         History history = start.history();
         // Else this cluster could have accepted an event for a window that the backup holds as sealed.
         if (history.eras().stream().anyMatch(era -> era.timeS() > progress.firstTickS())
-                || history.position() >= leastPosition()) {
+                || Math.max(history.position(), start.adjustedThrough()) >= leastPosition()) {
             throw new MalformedException("the backup was taken at "
                     + Instant.ofEpochSecond(history.newest().timeS())
                     + ", after this cluster was founded; found a new one");

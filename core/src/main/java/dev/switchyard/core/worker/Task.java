@@ -18,5 +18,17 @@ public record Task(
         long cursorS,
         long attempt,
         @Nullable Scope audit) {
-    public record Scope(Window window, BucketSet buckets) {}
+    /**
+     * @param window any span of whole smallest windows
+     * @param backfilledThrough the backfilled events of the entries up to this index count too; 0 for none
+     */
+    public record Scope(Window window, BucketSet buckets, long backfilledThrough) {
+        public Scope(Window window, BucketSet buckets) {
+            this(window, buckets, 0);
+        }
+
+        boolean holds(Window smallest) {
+            return smallest.startS() >= window.startS() && smallest.startS() < window.endS();
+        }
+    }
 }

@@ -4,6 +4,7 @@ import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.Charter;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
@@ -13,6 +14,7 @@ import dev.switchyard.server.http.Route;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** The calls behind {@code switchyard backup} and {@code switchyard restore}. */
 public final class BackupRoutes {
@@ -32,7 +34,8 @@ public final class BackupRoutes {
                         "/v1/backup",
                         Access.READ_ALL,
                         request -> ledger.history().thenApply(this::start)),
-                Route.get("/v1/backup/windows", Access.READ_ALL, this::windows).withQuery("after", "through"),
+                Route.get("/v1/backup/windows", Access.READ_ALL, request -> page(request, ledger::frames))
+                        .withQuery("after", "through"),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
                         .withQuery("backup", "offset", "nothing_lost")
                         .withBody(RestoreSlice.MAX_BYTES, 4L * RestoreSlice.MAX_BYTES));
@@ -47,11 +50,12 @@ public final class BackupRoutes {
                         409, "this cluster has no history yet: it awaits a restore, or is still starting"))));
     }
 
-    private CompletableFuture<Response> windows(Request request) {
-        return ledger.frames(
+    private static CompletableFuture<Response> page(
+            Request request, BiFunction<Long, Long, CompletableFuture<Bytes>> frames) {
+        return frames.apply(
                         request.number("after", 0, Long.MAX_VALUE, 0),
                         request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE))
-                .thenApply(frames -> Response.of(200, "application/octet-stream", frames));
+                .thenApply(page -> Response.of(200, "application/octet-stream", page));
     }
 
     private CompletableFuture<Response> restore(Request request) {

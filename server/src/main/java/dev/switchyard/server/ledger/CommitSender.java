@@ -48,6 +48,11 @@ public final class CommitSender implements AutoCloseable {
         loop.execute(() -> lineOf(chunk.partition()).offer(chunk));
     }
 
+    /** Where a partition's backfills go instead. */
+    public RemoteAdjustments adjustments() {
+        return ledger.adjustments();
+    }
+
     /** While it has none, workers must not be fed. */
     public boolean hasRoom() {
         return queuedBytes.get() < MAX_QUEUED_BYTES;

@@ -41,6 +41,14 @@ final class LedgerWire {
     /** Answered by a list of rows, which is empty if the shard is out of step with what was asked. */
     static final int SHARD_ROWS = 51;
 
+    /** A slice of adjustments, answered by its partition's cursor. */
+    static final int ADJUST = 80;
+
+    static final int ADJUSTMENT_PAGE = 81;
+    static final int ADJUSTMENT_BLOCKS = 82;
+    static final int ADJUSTMENT_CUT = 83;
+    static final int ADJUSTMENT_FRAMES = 84;
+
     record WindowsQuery(
             Window first,
             int count,

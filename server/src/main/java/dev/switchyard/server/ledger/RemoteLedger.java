@@ -134,6 +134,10 @@ public final class RemoteLedger implements LedgerClient {
                 reply -> Json.decode(reply, LedgerSummary.class));
     }
 
+    public RemoteAdjustments adjustments() {
+        return new RemoteAdjustments(calls);
+    }
+
     RemoteBackups backups() {
         return new RemoteBackups(new LedgerCalls(calls.caller(), readers.bulk()), settings);
     }
@@ -160,7 +164,7 @@ public final class RemoteLedger implements LedgerClient {
                 reply -> Json.decode(reply, Standing.class));
     }
 
-    private <T> CompletableFuture<T> waiting(long untilMs, LongFunction<CompletableFuture<T>> ask, Predicate<T> ready) {
+    static <T> CompletableFuture<T> waiting(long untilMs, LongFunction<CompletableFuture<T>> ask, Predicate<T> ready) {
         return ask.apply(Math.max(0, Math.min(WAIT_SLICE_MS, untilMs - Loop.nowMs())))
                 .thenCompose(answer -> ready.test(answer) || Loop.nowMs() >= untilMs
                         ? CompletableFuture.completedFuture(answer)

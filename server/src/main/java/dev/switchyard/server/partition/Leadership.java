@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ final class Leadership implements CommitSender.Subscriber {
     private final Feed.Source source;
     private final Partitions.Shared node;
     private final PartitionLeader leader;
+    private final BackfillFeeder backfills;
     private final Map<Lane, LaneFeeder> feeders = new HashMap<>();
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtMs = Long.MAX_VALUE;
@@ -37,6 +39,7 @@ final class Leadership implements CommitSender.Subscriber {
         this.node = node;
         Log log = new ReplicaLog(source.replica(), source.loop(), this::poll);
         leader = source.state().lead(partition, log, ThreadLocalRandom.current().nextLong());
+        backfills = new BackfillFeeder(partition, source, node, leader);
     }
 
     void start() {
@@ -50,13 +53,22 @@ final class Leadership implements CommitSender.Subscriber {
         return leader.isPastBarrier();
     }
 
-    void submit(Bytes events, Consumer<Verdicts> reply) {
-        leader.submit(events, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply);
+    void submit(Bytes events, boolean backfill, Consumer<Verdicts> reply) {
+        if (backfill) {
+            leader.backfill(events, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply);
+        } else {
+            leader.submit(events, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply);
+        }
         poll();
+    }
+
+    void whenRecorded(CompletableFuture<Void> recorded) {
+        backfills.whenRecorded(recorded);
     }
 
     void applied(long previousIndex, long index, Bytes entry) {
         feeders.values().forEach(feeder -> feeder.applied(previousIndex, index, entry));
+        backfills.poll();
         poll();
     }
 
@@ -115,6 +127,7 @@ final class Leadership implements CommitSender.Subscriber {
         node.leading().decrementAndGet();
         node.sender().unsubscribe(partition, this);
         feeders.values().forEach(LaneFeeder::close);
+        backfills.close();
         source.state().follow();
     }
 }

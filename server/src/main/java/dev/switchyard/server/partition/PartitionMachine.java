@@ -3,7 +3,6 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
-import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
@@ -223,27 +222,45 @@ final class PartitionMachine implements ReplicatedMachine {
         return new Feed.Source(current.state, replica, loop, node.readers());
     }
 
-    void submit(Bytes events, Consumer<Verdicts> reply) {
+    void submit(Bytes events, boolean backfill, Consumer<Verdicts> reply) {
         loop.execute(() -> {
             Leadership leading = leadership;
             boolean early = (leading == null || !leading.isPastBarrier()) && isElected();
-            anteroom.enter(() -> judge(events, reply), early);
+            anteroom.enter(() -> judge(events, backfill, reply), early);
         });
     }
 
-    private void judge(Bytes events, Consumer<Verdicts> reply) {
+    private void judge(Bytes events, boolean backfill, Consumer<Verdicts> reply) {
         Leadership leading = leadership;
         if (leading == null) {
             reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         } else {
-            leading.submit(events, reply);
+            leading.submit(events, backfill, reply);
         }
     }
 
-    void recompute(WorkerProcess worker, String version, Task.Scope scope, long asOfS, CompletableFuture<Bytes> rows) {
+    /** Completes once the ledger has every backfill that is in the log now. It may never. */
+    CompletableFuture<Void> whenRecorded() {
+        CompletableFuture<Void> recorded = new CompletableFuture<>();
+        loop.execute(() -> {
+            Leadership leading = leadership;
+            if (leading != null) {
+                leading.whenRecorded(recorded);
+            }
+        });
+        return recorded;
+    }
+
+    /** Fails unless the log holds every event from this time on. */
+    CompletableFuture<Void> requireLogFrom(long timeS) {
+        return CompletableFuture.runAsync(
+                () -> Recomputation.checkpointBefore(Objects.requireNonNull(open).state, partition, timeS), loop);
+    }
+
+    void recompute(WorkerProcess worker, Replay replay, CompletableFuture<Bytes> rows) {
         loop.execute(() -> {
             if (open != null) {
-                Recomputation.start(source(open), partition, worker, version, scope, asOfS, rows);
+                Recomputation.start(source(open), worker, replay, rows);
             }
         });
     }

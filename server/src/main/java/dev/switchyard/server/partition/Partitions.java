@@ -4,10 +4,10 @@ import dev.switchyard.client.internal.PartitionIngress;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.partition.Cadence;
-import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
@@ -18,7 +18,7 @@ import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.StrainGauge;
-import dev.switchyard.server.worker.WorkerProcess;
+import dev.switchyard.server.worker.SideWorkers;
 import dev.switchyard.server.worker.Workers;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -48,6 +49,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     private static final long MOST_LINGER_MS = Long.getLong("switchyard.mostLingerMs", 125);
     private static final int LEADERS_FOR_TURNS = 16;
     private static final int TURNS = 4;
+    private static final long RECORDING_WAIT_MS = 2_000;
 
     /** What every partition on a node uses. */
     record Shared(
@@ -59,6 +61,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             TimelineFeed timeline,
             Workers workers,
             CommitSender sender,
+            SideWorkers sideWorkers,
             Executor readers,
             Executor background,
             Executor syncer,
@@ -112,6 +115,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 new TimelineFeed(config.self().name(), wall),
                 workers,
                 sender,
+                new SideWorkers(charter.settings(), link, readers),
                 readers,
                 background,
                 syncer,
@@ -139,6 +143,21 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     @Override
     public CompletableFuture<Verdicts> submit(int partition, Bytes events) {
+        return submit(partition, events, false);
+    }
+
+    /** As {@link #submit}, but it backfills what is too late. Its answer waits a little for the adjustments to show. */
+    public CompletableFuture<Verdicts> backfill(int partition, Bytes events) {
+        return submit(partition, events, true)
+                .thenCompose(verdicts -> IntStream.range(0, verdicts.codes().length)
+                                .anyMatch(event -> verdicts.get(event) == Verdict.ADJUSTED)
+                        ? whenRecorded(partition)
+                                .completeOnTimeout(null, RECORDING_WAIT_MS, TimeUnit.MILLISECONDS)
+                                .thenApply(recorded -> verdicts)
+                        : CompletableFuture.completedFuture(verdicts));
+    }
+
+    private CompletableFuture<Verdicts> submit(int partition, Bytes events, boolean backfill) {
         PartitionMachine machine = machines.get(partition);
         if (machine == null || !(machine.isLeading() || machine.isElected())) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
@@ -157,7 +176,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             gauge.asked();
         }
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
-        machine.submit(events, verdicts -> {
+        machine.submit(events, backfill, verdicts -> {
             heldBytes.addAndGet(-bytes);
             if (gauged && verdicts.outcome() == Verdicts.Outcome.JUDGED) {
                 gauge.judged(Loop.nowMs() - askedMs);
@@ -172,16 +191,30 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return machine != null && machine.isLeading();
     }
 
-    /** Completes {@code rows} with a block of a window's rows, computed again from a partition that this node holds. */
-    public void recompute(
-            int partition,
-            WorkerProcess worker,
-            String version,
-            Task.Scope scope,
-            long asOfS,
-            CompletableFuture<Bytes> rows) {
-        Objects.requireNonNull(machines.get(partition), "the partition has moved")
-                .recompute(worker, version, scope, asOfS, rows);
+    /** Completes {@code rows} with the answer from a partition that this node holds. */
+    public void recompute(Replay replay, CompletableFuture<Bytes> rows) {
+        shared.sideWorkers
+                .lease(replay.build(), rows)
+                .thenAccept(worker -> machine(replay.partition()).recompute(worker, replay, rows))
+                .exceptionally(error -> {
+                    rows.completeExceptionally(error);
+                    return null;
+                });
+    }
+
+    /** Fails unless the partition's log holds every event from this time on. */
+    public CompletableFuture<Void> requireLogFrom(int partition, long timeS) {
+        return machine(partition).requireLogFrom(timeS);
+    }
+
+    /** Completes once the ledger has every backfill that is in the partition's log now. It may never. */
+    public CompletableFuture<Void> whenRecorded(int partition) {
+        PartitionMachine machine = machines.get(partition);
+        return machine == null ? new CompletableFuture<>() : machine.whenRecorded();
+    }
+
+    private PartitionMachine machine(int partition) {
+        return Objects.requireNonNull(machines.get(partition), "the partition has moved");
     }
 
     public int replicas() {

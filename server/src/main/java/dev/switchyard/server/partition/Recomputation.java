@@ -1,59 +1,71 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
-import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.worker.WorkerProcess;
+import dev.switchyard.transport.RpcException;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Computes one window's rows again from one partition's retained log. It lives on the partition's loop. */
+/** Answers a {@link Replay} from one partition's retained log. It lives on the partition's loop. */
 final class Recomputation implements Feed.Sink {
     private final long asOfS;
+    private final long maxBytes;
     private final Feed feed;
-    private final RowTable rows = new RowTable();
+    private final WindowTables rows;
     private final CompletableFuture<Bytes> result;
 
     private Recomputation(
-            Feed.Source source, WorkerProcess worker, Task task, long asOfS, CompletableFuture<Bytes> result) {
-        this.asOfS = asOfS;
+            Feed.Source source, WorkerProcess worker, Replay replay, Checkpoint from, CompletableFuture<Bytes> result) {
+        // A backfill can lie anywhere in the rest of the log, and is committed at the tick after it.
+        boolean backfilled = replay.scope().backfilledThrough() > from.index();
+        asOfS = Math.max(replay.asOfS(), backfilled ? source.state().timeS() + 1 : 0);
+        maxBytes = replay.maxBytes();
+        rows = new WindowTables(replay.grainS());
         this.result = result;
+        Task task = new Task(
+                Lane.owner(replay.version()),
+                replay.partition(),
+                from.timeS(),
+                ThreadLocalRandom.current().nextLong(),
+                replay.scope());
         feed = new Feed(source, worker, task, this);
     }
 
-    /** Completes the result with a block of rows. Completing it from outside stops the work. */
-    static void start(
-            Feed.Source source,
-            int partition,
-            WorkerProcess worker,
-            String version,
-            Task.Scope scope,
-            long asOfS,
-            CompletableFuture<Bytes> result) {
-        // Before the window opens, its events can only be parked, and a checkpoint holds those.
-        Checkpoint from =
-                source.state().checkpointFor(Math.max(0, scope.window().startS() - 1));
-        if (from == null) {
-            result.completeExceptionally(
-                    new IllegalStateException("the log of partition " + partition + " is kept only from "
-                            + Instant.ofEpochSecond(source.state().oldestS())));
-            return;
+    /** Completes the result with encoded {@link WindowTables}. Completing it from outside stops the work. */
+    static void start(Feed.Source source, WorkerProcess worker, Replay replay, CompletableFuture<Bytes> result) {
+        try {
+            if (source.state().index() < replay.scope().backfilledThrough()) {
+                throw new RpcException(RpcException.Kind.NOT_LEADER, "this replica is behind");
+            }
+            Checkpoint from = checkpointBefore(
+                    source.state(), replay.partition(), replay.scope().window().startS());
+            Feed feed = new Recomputation(source, worker, replay, from, result).feed;
+            result.whenCompleteAsync((block, error) -> feed.close(), source.loop());
+            feed.start(from);
+        } catch (RpcException e) {
+            result.completeExceptionally(e);
         }
-        Task task = new Task(
-                Lane.owner(version),
-                partition,
-                from.timeS(),
-                ThreadLocalRandom.current().nextLong(),
-                scope);
-        Feed feed = new Recomputation(source, worker, task, asOfS, result).feed;
-        result.whenCompleteAsync((block, error) -> feed.close(), source.loop());
-        feed.start(from);
+    }
+
+    /** Before a window opens, its events can only be parked, and a checkpoint holds those. */
+    static Checkpoint checkpointBefore(PartitionState state, int partition, long windowStartS) {
+        Checkpoint from = state.checkpointFor(Math.max(0, windowStartS - 1));
+        if (from == null) {
+            throw new RpcException(
+                    RpcException.Kind.FAILED,
+                    "the log of partition " + partition + " is kept only from "
+                            + Instant.ofEpochSecond(state.oldestS()));
+        }
+        return from;
     }
 
     @Override
@@ -64,8 +76,10 @@ final class Recomputation implements Feed.Sink {
     @Override
     public void committed(Commit chunk) {
         if (!result.isDone()) {
-            chunk.blocks().forEach(block -> rows.addAll(block.rows()));
-            if (chunk.last() && chunk.toS() >= asOfS) {
+            chunk.blocks().forEach(block -> rows.add(block.windowStartS(), block.rows()));
+            if (rows.memoryBytes() > maxBytes) {
+                result.complete(Bytes.EMPTY);
+            } else if (chunk.last() && chunk.toS() >= asOfS) {
                 result.complete(rows.encode());
             }
         }

@@ -1,9 +1,8 @@
-package dev.switchyard.server.audit;
+package dev.switchyard.server.worker;
 
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
-import dev.switchyard.server.worker.WorkerProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -11,16 +10,28 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Worker processes for audits, apart from those that billing waits for. One lives while any audit here uses its build. */
-final class AuditWorkers {
+/**
+ * Worker processes for audits, restating and backfill, apart from those that windows wait for. One lives while anything
+ * here uses its build, and a little longer.
+ */
+public final class SideWorkers {
+    /** A backfill comes in many small steps, and a JVM's start costs more than any of them. */
+    private static final long LINGER_S = 20;
+
     private static final class Shared {
         final CompletableFuture<WorkerProcess> process;
         int users;
 
         Shared(CompletableFuture<WorkerProcess> process) {
             this.process = process;
+        }
+
+        boolean hasEnded() {
+            return process.isDone()
+                    && (process.isCompletedExceptionally() || process.join().hasEnded());
         }
     }
 
@@ -29,23 +40,26 @@ final class AuditWorkers {
     private final Executor starter;
     private final Map<Build, Shared> running = new HashMap<>();
 
-    AuditWorkers(Settings settings, ClusterLink link, Executor starter) {
+    public SideWorkers(Settings settings, ClusterLink link, Executor starter) {
         this.settings = settings;
         this.link = link;
         this.starter = starter;
     }
 
     /** The process is ready when the future completes, and is kept until {@code until} does. */
-    synchronized CompletableFuture<WorkerProcess> lease(Build build, CompletableFuture<?> until) {
-        Shared shared = running.computeIfAbsent(build, key -> new Shared(start(build)));
+    public synchronized CompletableFuture<WorkerProcess> lease(Build build, CompletableFuture<?> until) {
+        Shared shared =
+                running.compute(build, (key, old) -> old == null || old.hasEnded() ? new Shared(start(build)) : old);
         shared.users++;
-        until.whenComplete((result, error) -> release(build, shared));
+        until.whenCompleteAsync(
+                (result, error) -> release(build, shared),
+                CompletableFuture.delayedExecutor(LINGER_S, TimeUnit.SECONDS, starter));
         return shared.process.thenCompose(process -> process.ready().thenApply(ready -> process));
     }
 
     private synchronized void release(Build build, Shared shared) {
         if (--shared.users == 0) {
-            running.remove(build);
+            running.remove(build, shared);
             shared.process.thenAccept(WorkerProcess::close);
         }
     }
@@ -56,7 +70,7 @@ final class AuditWorkers {
         return jar.thenApplyAsync(
                 path -> {
                     try {
-                        return new WorkerProcess("audit", settings, build, path);
+                        return new WorkerProcess("side", settings, build, path);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }

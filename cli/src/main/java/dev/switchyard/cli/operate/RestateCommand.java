@@ -1,0 +1,75 @@
+package dev.switchyard.cli.operate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.cli.Table;
+import dev.switchyard.cli.Text;
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.server.audit.RestateReport;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "restate",
+        description = {
+            "Compute sealed windows again from the retained log, and record the differences as adjustments.",
+            "Backfilled events are included. The windows do not change. Run again, it adds nothing."
+        })
+public final class RestateCommand extends ClusterCommand {
+    private static final Duration TIMEOUT = Duration.ofHours(12);
+    private static final int SHOWN = 20;
+
+    @Option(names = "--from", required = true, paramLabel = "TIME", description = "Such as 2027-01-04T10:00:00Z.")
+    private String from = "";
+
+    @Option(
+            names = "--to",
+            required = true,
+            paramLabel = "TIME",
+            description = "The windows of every size that lie wholly between the two are restated.")
+    private String to = "";
+
+    @Option(names = "--with", required = true, paramLabel = "VERSION", description = "The version that computes them.")
+    private String version = "";
+
+    @Option(names = "--dry-run", description = "Only show the differences.")
+    private boolean dryRun;
+
+    @Override
+    public Integer call() {
+        String query = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip()) + "&with="
+                + ClusterApi.escape(version) + "&dry_run=" + dryRun;
+        JsonNode reply = connect().postOnce("/v1/restate" + query, TIMEOUT);
+        RestateReport report = Operator.convert(reply, RestateReport.class);
+        return out.result(reply, summary(report) + differences(report));
+    }
+
+    private static String summary(RestateReport report) {
+        StringBuilder text =
+                new StringBuilder("Computed again with %s (build %s):".formatted(report.version(), report.build()));
+        report.windows()
+                .forEach((size, count) -> text.append(
+                        count > 0
+                                ? "\n  " + Text.count(count, "window") + " of " + size
+                                : "\n  No window of " + size + ", since none lies wholly in that span"));
+        return text + (report.dryRun() ? "\nIt would record " : "\nRecorded ")
+                + Text.count(report.adjustments(), "adjustment") + ".\n";
+    }
+
+    private static String differences(RestateReport report) {
+        if (report.differences().isEmpty()) {
+            return "";
+        }
+        Table table = new Table("WINDOW", "TENANT", "METER", "COUNT", "SUM", "NEW VALUE");
+        report.differences().stream()
+                .limit(SHOWN)
+                .forEach(row -> table.row(
+                        row.window() + "/" + row.start(),
+                        row.tenant(),
+                        row.meter(),
+                        row.count(),
+                        row.sum().toPlainString(),
+                        row.value() == null ? null : row.value().toPlainString()));
+        return table + (report.adjustments() > SHOWN ? "These are the first. --json lists up to 1,000." : "");
+    }
+}

@@ -1,0 +1,234 @@
+package dev.switchyard.core.adjustment;
+
+import dev.switchyard.core.rows.Row;
+import dev.switchyard.core.rows.RowDifference;
+import dev.switchyard.core.rows.RowFolder;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.rows.SortedRows;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.Window;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Adjustments as they are stored: those of one window and bucket that were made together. They have consecutive
+ * positions, in the order of their rows.
+ *
+ * @param position the first one's; 0 until the ledger numbers them
+ * @param size how many there are: the members of a distinct meter are one
+ * @param rows sorted; adding them to the window's rows, after those of earlier blocks, gives the adjusted rows
+ * @param members all that the restated distinct meters among them now hold
+ */
+public record AdjustmentBlock(
+        long position,
+        int size,
+        long atS,
+        Window window,
+        int bucket,
+        boolean restated,
+        String version,
+        Bytes rows,
+        Bytes members) {
+    /** The rows must be merged. */
+    public static List<AdjustmentBlock> backfilled(Window window, String version, Bytes rows) {
+        return byBucket(rows).entrySet().stream()
+                .map(bucket -> of(
+                        window,
+                        bucket.getKey(),
+                        false,
+                        version,
+                        bucket.getValue().bytes(),
+                        Bytes.EMPTY))
+                .toList();
+    }
+
+    /** What turns the adjusted rows into those that were computed again. None if they are equal. */
+    public static List<AdjustmentBlock> restated(Window window, String version, RowTable adjusted, RowTable again) {
+        return byBucket(RowDifference.between(adjusted, again)).entrySet().stream()
+                .map(bucket -> {
+                    Bytes rows = bucket.getValue().bytes();
+                    return of(window, bucket.getKey(), true, version, rows, membersOf(rows, again, bucket.getKey()));
+                })
+                .toList();
+    }
+
+    private static Map<Integer, Encoder> byBucket(Bytes rows) {
+        Map<Integer, Encoder> buckets = new TreeMap<>();
+        SortedRows sorted = new SortedRows(List.of(rows));
+        RowReader row = sorted.reader();
+        for (int i = 0; i < sorted.size(); i++) {
+            sorted.moveTo(i, row).copyTo(buckets.computeIfAbsent(row.bucket(), added -> new Encoder()));
+        }
+        return buckets;
+    }
+
+    private static Bytes membersOf(Bytes changed, RowTable again, int bucket) {
+        Set<RowName> meters = new HashSet<>();
+        for (RowReader row = new RowReader(changed); row.next(); ) {
+            if (row.aggregate() == Aggregate.DISTINCT) {
+                meters.add(RowName.of(row));
+            }
+        }
+        Encoder members = new Encoder();
+        for (RowReader row = new RowReader(meters.isEmpty() ? Bytes.EMPTY : again.block(bucket)); row.next(); ) {
+            if (meters.contains(RowName.of(row))) {
+                row.copyTo(members);
+            }
+        }
+        return members.bytes();
+    }
+
+    private static AdjustmentBlock of(
+            Window window, int bucket, boolean restated, String version, Bytes rows, Bytes members) {
+        int[] size = {0};
+        fold(rows, row -> size[0]++);
+        return new AdjustmentBlock(0, size[0], 0, window, bucket, restated, version, rows, members);
+    }
+
+    private static void fold(Bytes rows, Consumer<Row> out) {
+        RowFolder folder = new RowFolder(out);
+        for (RowReader row = new RowReader(rows); row.next(); ) {
+            folder.add(row);
+        }
+        folder.flush();
+    }
+
+    AdjustmentBlock numbered(long firstPosition, long timeS) {
+        return new AdjustmentBlock(firstPosition, size, timeS, window, bucket, restated, version, rows, members);
+    }
+
+    public long lastPosition() {
+        return position + size - 1;
+    }
+
+    /** Whether it gives the same result before a backfill as after it. */
+    boolean onlyAdds() {
+        for (RowReader row = new RowReader(rows); row.next(); ) {
+            if (row.aggregate() != Aggregate.SUM) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** With one tenant's rows only, and so good for nothing but adding them. */
+    public AdjustmentBlock narrowedTo(String tenant) {
+        return new AdjustmentBlock(
+                position, size, atS, window, bucket, restated, version, RowReader.rowsOf(tenant, rows), Bytes.EMPTY);
+    }
+
+    /** Whether it makes the same difference to the same window. */
+    public boolean isLike(AdjustmentBlock other) {
+        return window.equals(other.window)
+                && bucket == other.bucket
+                && restated == other.restated
+                && Arrays.equals(rows.copy(), other.rows.copy());
+    }
+
+    public List<Adjustment> adjustments() {
+        Map<RowName, Adjustment.State> states = statesOf(rows, restated ? members : rows);
+        List<Adjustment> found = new ArrayList<>();
+        fold(rows, row -> found.add(adjustment(position + found.size(), row, states)));
+        return found;
+    }
+
+    private Adjustment adjustment(long at, Row row, Map<RowName, Adjustment.State> states) {
+        Aggregate aggregate = row.aggregate();
+        Adjustment.State state = aggregate == null ? null : states.get(RowName.of(row, aggregate));
+        BigDecimal value = row.value();
+        if (aggregate == Aggregate.DISTINCT) {
+            List<String> names = state == null || state.members() == null ? List.of() : state.members();
+            state = new Adjustment.State(null, names);
+            value = BigDecimal.valueOf(names.size());
+        }
+        return new Adjustment(
+                at,
+                Durations.format(window.sizeS()),
+                Instant.ofEpochSecond(window.startS()),
+                row.tenant(),
+                row.meter(),
+                row.count(),
+                row.sum(),
+                row.withoutValue(),
+                restated ? "restated" : "backfill",
+                version,
+                Instant.ofEpochSecond(atS),
+                aggregate == null ? null : aggregate.toString(),
+                aggregate == null ? null : row.dimensions(),
+                aggregate == null ? null : value,
+                state);
+    }
+
+    private static Map<RowName, Adjustment.State> statesOf(Bytes rows, Bytes members) {
+        Map<RowName, Adjustment.State> states = new HashMap<>();
+        for (RowReader row = new RowReader(rows); row.next(); ) {
+            if (row.aggregate() == Aggregate.LATEST && !row.sum().isAbsent()) {
+                states.put(
+                        RowName.of(row),
+                        new Adjustment.State(
+                                Instant.ofEpochSecond(0, row.state().timeNanos()), null));
+            }
+        }
+        Map<RowName, List<String>> names = new HashMap<>();
+        for (RowReader row = new RowReader(members); row.next(); ) {
+            String member = row.aggregate() == Aggregate.DISTINCT ? row.key().member() : null;
+            if (member != null) {
+                names.computeIfAbsent(RowName.of(row), added -> new ArrayList<>())
+                        .add(member);
+            }
+        }
+        names.forEach((name, all) -> states.put(
+                name, new Adjustment.State(null, all.stream().sorted().toList())));
+        return states;
+    }
+
+    /** Throws {@link MalformedException} unless its rows are readable, in its bucket, and as many as it says. */
+    public void check() {
+        boolean sound = size > 0 && adjustments().size() == size;
+        for (RowReader row = new RowReader(rows); sound && row.next(); ) {
+            sound = row.bucket() == bucket;
+        }
+        if (!sound) {
+            throw new MalformedException("the adjustments of " + window + " are out of place");
+        }
+    }
+
+    public Encoder write(Encoder out) {
+        out.putVarint(position).putVarint(size).putVarint(atS);
+        out.putVarint(window.sizeS()).putSigned(window.startS()).putVarint(bucket);
+        return out.putBoolean(restated).putString(version).putBytes(rows).putBytes(members);
+    }
+
+    public static AdjustmentBlock read(Decoder in) {
+        return new AdjustmentBlock(
+                in.getVarint(),
+                in.getInt(),
+                in.getVarint(),
+                new Window(in.getVarint(), in.getSigned()),
+                in.getInt(),
+                in.getBoolean(),
+                in.getString(),
+                in.getBytes(),
+                in.getBytes());
+    }
+
+    /** Roughly its encoded size. */
+    public int bytes() {
+        return 32 + rows.length() + members.length();
+    }
+}

@@ -1,0 +1,92 @@
+package dev.switchyard.core.adjustment;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Numbers adjustments and records each once, however often it is offered. All that it knows is in the store, so it takes
+ * no memory, and a snapshot of the store holds it. Only the ledger's thread uses it.
+ */
+public final class AdjustmentBook {
+    private final SortedStore store;
+    private long newest;
+
+    public AdjustmentBook(SortedStore store) {
+        this.store = store;
+        newest = AdjustmentKeys.number(store.get(AdjustmentKeys.NEWEST));
+    }
+
+    /** @param leastPosition new positions lie above it */
+    public void take(AdjustmentSlice slice, long timeS, long leastPosition) {
+        AdjustmentSlice.Basis basis = slice.basis();
+        boolean restating = basis.partition() == AdjustmentSlice.Basis.RESTATING;
+        // A list begins at its sender's oldest unrecorded entry, so one that begins after the cursor leaves no gap.
+        if (!restating && basis.from() <= cursor(basis.partition())) {
+            return;
+        }
+        Bytes list = assemble(slice);
+        if (list.isEmpty()) {
+            return;
+        }
+        for (AdjustmentBlock block : new Decoder(list).getList(AdjustmentBlock::read)) {
+            if (!restating || !isOvertaken(block, basis.from())) {
+                put(block.numbered(Math.max(newest, leastPosition) + 1, timeS));
+            }
+        }
+        if (!restating) {
+            store.put(AdjustmentKeys.cursor(basis.partition()), AdjustmentKeys.value(basis.through()));
+        }
+    }
+
+    /** The slice's whole list; empty until all of it is here. It also drops what abandoned attempts have left. */
+    private Bytes assemble(AdjustmentSlice slice) {
+        int partition = slice.basis().partition();
+        byte[] key = AdjustmentKeys.staged(partition, slice.attempt(), slice.number());
+        if (!slice.last()) {
+            store.put(key, slice.bytes());
+            return Bytes.EMPTY;
+        }
+        if (slice.number() == 0) {
+            return slice.bytes();
+        }
+        List<Bytes> earlier = new ArrayList<>();
+        store.scan(AdjustmentKeys.staged(partition, slice.attempt(), 0), key, earlier::add);
+        if (earlier.size() != slice.number()) {
+            return Bytes.EMPTY;
+        }
+        store.delete(
+                AdjustmentKeys.staged(partition, Long.MIN_VALUE, 0),
+                AdjustmentKeys.staged(partition + 1, Long.MIN_VALUE, 0));
+        Encoder list = new Encoder();
+        earlier.forEach(list::putRaw);
+        return list.putRaw(slice.bytes()).bytes();
+    }
+
+    /** Whether the rows from which this difference was taken have changed since, in a way that makes it wrong. */
+    private boolean isOvertaken(AdjustmentBlock restated, long seenPosition) {
+        List<AdjustmentBlock> later = view().of(restated.window(), restated.bucket(), seenPosition);
+        return !later.isEmpty() && (!restated.onlyAdds() || later.stream().anyMatch(AdjustmentBlock::restated));
+    }
+
+    /** Stores a block that has its positions, which must lie above all others. */
+    public void put(AdjustmentBlock block) {
+        newest = block.lastPosition();
+        Bytes position = AdjustmentKeys.value(newest);
+        store.put(AdjustmentKeys.block(newest), block.write(new Encoder()).bytes());
+        store.put(AdjustmentKeys.inBucket(block.bucket(), newest), position);
+        store.put(AdjustmentKeys.inWindow(block.window(), block.bucket(), newest), position);
+        store.put(AdjustmentKeys.NEWEST, position);
+    }
+
+    /** The index of the partition's last entry whose backfills are recorded; 0 if none is. */
+    public long cursor(int partition) {
+        return AdjustmentKeys.number(store.get(AdjustmentKeys.cursor(partition)));
+    }
+
+    public AdjustmentView view() {
+        return new AdjustmentView(store, newest);
+    }
+}

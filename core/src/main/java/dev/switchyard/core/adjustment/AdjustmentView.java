@@ -1,0 +1,101 @@
+package dev.switchyard.core.adjustment;
+
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The adjustments up to one position. It never changes, and any thread may read it. */
+public record AdjustmentView(SortedStore store, long newest) {
+    private static final int PAGE_BYTES = 2 << 20;
+
+    /** @param next the position to ask after for the next page */
+    public record Page(List<Adjustment> adjustments, long next) {}
+
+    public AdjustmentView through(long position) {
+        return new AdjustmentView(store, Math.min(newest, position));
+    }
+
+    /** A null tenant means all. The page may hold fewer than the limit, and is empty only if there are no more. */
+    public Page page(long afterPosition, @Nullable String tenant, int limit) {
+        List<Adjustment> found = new ArrayList<>();
+        long[] bytes = {0};
+        BooleanSupplier hasRoom = () -> found.size() < limit && bytes[0] < PAGE_BYTES;
+        visit(afterPosition, tenant, block -> {
+            int before = found.size();
+            block.adjustments().stream()
+                    .filter(each -> each.position() > afterPosition && (tenant == null || tenant.equals(each.tenant())))
+                    .limit(limit - before)
+                    .forEach(found::add);
+            bytes[0] += found.size() > before ? block.bytes() : 0;
+            return hasRoom.getAsBoolean();
+        });
+        return new Page(
+                found,
+                hasRoom.getAsBoolean()
+                        ? Math.max(afterPosition, newest)
+                        : found.get(found.size() - 1).position());
+    }
+
+    /** The next blocks of a backup. None means that there are no more. */
+    public List<AdjustmentBlock> blocksAfter(long position) {
+        List<AdjustmentBlock> found = new ArrayList<>();
+        long[] bytes = {0};
+        visit(position, null, block -> {
+            found.add(block);
+            bytes[0] += block.bytes();
+            return bytes[0] < PAGE_BYTES;
+        });
+        return found;
+    }
+
+    private void visit(long afterPosition, @Nullable String tenant, Predicate<AdjustmentBlock> visitor) {
+        if (afterPosition >= newest) {
+            return;
+        }
+        if (tenant == null) {
+            store.scan(
+                    AdjustmentKeys.block(afterPosition + 1),
+                    AdjustmentKeys.block(newest + 1),
+                    stored -> visitor.test(AdjustmentBlock.read(new Decoder(stored))));
+        } else {
+            int bucket = Partitioner.bucket(tenant);
+            visitListed(
+                    AdjustmentKeys.inBucket(bucket, afterPosition + 1),
+                    AdjustmentKeys.inBucket(bucket, newest + 1),
+                    visitor);
+        }
+    }
+
+    /** One window's blocks in one bucket, after a position and in order. */
+    List<AdjustmentBlock> of(Window window, int bucket, long afterPosition) {
+        List<AdjustmentBlock> found = new ArrayList<>();
+        visitListed(
+                AdjustmentKeys.inWindow(window, bucket, afterPosition + 1),
+                AdjustmentKeys.inWindow(window, bucket, Long.MAX_VALUE),
+                found::add);
+        return found;
+    }
+
+    /** Shows the visitor one bucket's blocks in the windows from the first until a time, by window and then by position. */
+    public void visit(Window first, long untilS, int bucket, Predicate<AdjustmentBlock> visitor) {
+        if (newest > 0 && first.startS() < untilS) {
+            visitListed(
+                    AdjustmentKeys.inWindow(first, bucket, 0),
+                    AdjustmentKeys.inWindow(new Window(first.sizeS(), untilS), bucket, 0),
+                    visitor);
+        }
+    }
+
+    private void visitListed(byte[] from, byte[] until, Predicate<AdjustmentBlock> visitor) {
+        store.scan(from, until, listed -> {
+            long position = AdjustmentKeys.number(listed);
+            return position > newest
+                    || visitor.test(AdjustmentBlock.read(new Decoder(store.get(AdjustmentKeys.block(position)))));
+        });
+    }
+}

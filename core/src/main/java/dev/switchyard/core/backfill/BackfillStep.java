@@ -1,0 +1,191 @@
+package dev.switchyard.core.backfill;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.ledger.Comparison;
+import dev.switchyard.core.ledger.Differences;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.Task;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns some backfilled events into adjustments. Each window size has its own owner for an event, and so its own
+ * adjustment. It names the runs that it needs, takes their rows, and then gives the result.
+ */
+final class BackfillStep {
+    /** A version computing an owner's events: as that owner, in its place, or to be compared with it. */
+    record Part(String owner, String version) {}
+
+    private record Owned(Window window, String owner) {}
+
+    /** Who computes an owner's rows in a window, as decided when the step began. */
+    private record Billing(String biller, @Nullable GuardTerms guard) {}
+
+    private final Settings settings;
+    private final Routing routing;
+    private final List<EventBlock> blocks;
+    private final Map<Owned, Billing> billings = new LinkedHashMap<>();
+    private final Map<Part, Map<Window, RowTable>> rows = new LinkedHashMap<>();
+    private final Set<String> differing = new TreeSet<>();
+
+    /**
+     * @param routing every epoch, up to the log time of these events' acceptance
+     * @param deployed the versions that are not retired
+     */
+    BackfillStep(Settings settings, Routing routing, Set<String> deployed, List<EventBlock> blocks) {
+        this.settings = settings;
+        this.blocks = blocks;
+        Map<Window, BitSet> touched = touchedBy(blocks, settings);
+        this.routing = neededOf(routing, touched.keySet());
+        touched.forEach((window, buckets) -> routing.at(window.startS())
+                .owners()
+                .forEach((owner, owned) -> {
+                    if (buckets.stream().anyMatch(owned::contains)) {
+                        plan(new Owned(window, owner), routing, deployed);
+                    }
+                }));
+    }
+
+    private static Map<Window, BitSet> touchedBy(List<EventBlock> blocks, Settings settings) {
+        Map<Window, BitSet> touched = new TreeMap<>();
+        for (EventBlock block : blocks) {
+            for (BlockReader event = BlockReader.alone(block); event.next(); ) {
+                long timeS = Math.floorDiv(event.timeNanos(), EventFormat.NANOS_PER_SECOND);
+                int bucket = event.seriesNames().buckets()[event.series()];
+                for (long sizeS : settings.windowsS()) {
+                    touched.computeIfAbsent(Window.containing(sizeS, timeS), added -> new BitSet())
+                            .set(bucket);
+                }
+            }
+        }
+        return touched;
+    }
+
+    private static Routing neededOf(Routing routing, Set<Window> windows) {
+        LongSummaryStatistics numbers = windows.stream()
+                .mapToLong(window -> routing.at(window.startS()).number())
+                .summaryStatistics();
+        return new Routing(routing.epochs().stream()
+                .filter(epoch -> epoch.number() >= numbers.getMin() && epoch.number() <= numbers.getMax())
+                .toList());
+    }
+
+    private void plan(Owned owned, Routing all, Set<String> deployed) {
+        String biller = deployed.contains(owned.owner) ? owned.owner : baseOf(all);
+        GuardTerms guard = all.guardOf(owned.window.startS());
+        rows.putIfAbsent(new Part(owned.owner, biller), new HashMap<>());
+        if (guard != null
+                && guard.candidate().equals(biller)
+                && biller.equals(owned.owner)
+                && deployed.contains(guard.base())) {
+            billings.put(owned, new Billing(biller, guard));
+            rows.putIfAbsent(new Part(owned.owner, guard.base()), new HashMap<>());
+        } else {
+            billings.put(owned, new Billing(biller, null));
+        }
+    }
+
+    /** The version that last held every bucket. */
+    private static String baseOf(Routing all) {
+        return all.epochs().stream()
+                .filter(epoch -> epoch.owners().size() == 1)
+                .reduce((older, newer) -> newer)
+                .orElseThrow()
+                .owner(0);
+    }
+
+    List<Part> parts() {
+        return List.copyOf(rows.keySet());
+    }
+
+    BackfillRun run(Part part, int partition, long attempt) {
+        Task task = new Task(Lane.owner(part.owner), partition, 0, attempt, null);
+        return BackfillRun.of(part.version, task, routing, blocks, settings);
+    }
+
+    /** Gives each row to the windows in which the part's owner has its bucket. */
+    void add(Part part, Commit.Block computed) {
+        Map<Window, RowTable> tables = Objects.requireNonNull(rows.get(part));
+        for (long sizeS : settings.windowsS()) {
+            Window window = Window.containing(sizeS, computed.windowStartS());
+            BucketSet owned = routing.at(window.startS()).buckets(Lane.owner(part.owner));
+            for (RowReader row = new RowReader(computed.rows()); row.next(); ) {
+                if (owned.contains(row.bucket())) {
+                    tables.computeIfAbsent(window, added -> new RowTable()).add(row);
+                }
+            }
+        }
+    }
+
+    /** Once every part has been added. */
+    List<AdjustmentBlock> finish() {
+        List<AdjustmentBlock> result = new ArrayList<>();
+        billings.forEach((owned, billing) -> result.addAll(adjustmentsOf(owned, billing)));
+        return result;
+    }
+
+    /** After {@link #finish}: the owners whose rows gave way to their base's. */
+    Set<String> differing() {
+        return differing;
+    }
+
+    private List<AdjustmentBlock> adjustmentsOf(Owned owned, Billing billing) {
+        RowTable own = rowsOf(owned, billing.biller);
+        GuardTerms guard = billing.guard;
+        if (guard != null) {
+            Predicate<String> exempt = guard.expectDiff()::contains;
+            RowTable base = only(exempt.negate(), rowsOf(owned, guard.base()));
+            Epoch epoch = routing.at(owned.window.startS());
+            Comparison found =
+                    Differences.between(owned.window, epoch, guard.base(), 0, only(exempt.negate(), own), base, 1);
+            if (found.differing() > 0 && !guard.allows("", found.largestShare())) {
+                differing.add(owned.owner);
+                List<AdjustmentBlock> both =
+                        new ArrayList<>(AdjustmentBlock.backfilled(owned.window, guard.base(), base.encode()));
+                both.addAll(AdjustmentBlock.backfilled(
+                        owned.window, billing.biller, only(exempt, own).encode()));
+                return both;
+            }
+        }
+        return AdjustmentBlock.backfilled(owned.window, billing.biller, own.encode());
+    }
+
+    private RowTable rowsOf(Owned owned, String version) {
+        RowTable found =
+                Objects.requireNonNull(rows.get(new Part(owned.owner, version))).get(owned.window);
+        return found == null ? new RowTable() : found;
+    }
+
+    private static RowTable only(Predicate<String> meters, RowTable all) {
+        RowTable kept = new RowTable();
+        for (RowReader row = new RowReader(all.encode()); row.next(); ) {
+            if (meters.test(row.meter())) {
+                kept.add(row);
+            }
+        }
+        return kept;
+    }
+}

@@ -1,0 +1,45 @@
+package dev.switchyard.server.audit;
+
+import dev.switchyard.core.adjustment.Adjustment;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What restating recorded or, in a dry run, would record.
+ *
+ * @param windows by size, how many were computed again
+ * @param differences the first few
+ */
+public record RestateReport(
+        String version,
+        String build,
+        boolean dryRun,
+        Map<String, Long> windows,
+        long adjustments,
+        List<Difference> differences) {
+    /** @param value for an aggregate other than a sum, the row's new result */
+    public record Difference(
+            String window,
+            Instant start,
+            String tenant,
+            String meter,
+            long count,
+            BigDecimal sum,
+            @Nullable Map<String, String> dimensions,
+            @Nullable BigDecimal value) {
+        static Difference of(Adjustment each) {
+            return new Difference(
+                    each.window(),
+                    each.start(),
+                    each.tenant(),
+                    each.meter(),
+                    each.count(),
+                    each.sum(),
+                    each.dimensions(),
+                    each.value());
+        }
+    }
+}

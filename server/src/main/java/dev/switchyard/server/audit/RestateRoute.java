@@ -1,0 +1,77 @@
+package dev.switchyard.server.audit;
+
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.http.Access;
+import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.http.Request;
+import dev.switchyard.server.http.Response;
+import dev.switchyard.server.http.Route;
+import dev.switchyard.server.ledger.RemoteLedger;
+import dev.switchyard.server.runtime.Pools;
+import dev.switchyard.transport.GroupCaller;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+
+/** {@code POST /v1/restate}. A node runs one at a time, on a thread that does nothing else. */
+public final class RestateRoute implements AutoCloseable {
+    /** Over a month of minutes. */
+    private static final int MAX_WINDOWS = 50_000;
+
+    private final Restatement.Services node;
+    private final ExecutorService thread = Pools.start("restating", 1, Thread.MIN_PRIORITY);
+    private final Semaphore turn = new Semaphore(1);
+
+    public RestateRoute(Settings settings, ClusterLink link, RemoteLedger ledger, GroupCaller caller, Executor pool) {
+        long maxBytes = Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 64);
+        node = new Restatement.Services(
+                settings, link, ledger, new Replays(caller, pool), Long.getLong("switchyard.restateBytes", maxBytes));
+    }
+
+    public Route route() {
+        return Route.post("/v1/restate", Access.OPERATE, this::post).withQuery("from", "to", "with", "dry_run");
+    }
+
+    private CompletableFuture<Response> post(Request request) {
+        long fromS = boundary(request, "from");
+        long untilS = boundary(request, "to");
+        long windows = (untilS - fromS) / node.settings().smallestS();
+        if (windows < 1 || windows > MAX_WINDOWS) {
+            throw Problem.badRequest(
+                    windows < 1
+                            ? "'to' must be after 'from'"
+                            : "that is " + windows + " windows, and one call restates at most " + MAX_WINDOWS);
+        }
+        String version = request.text("with");
+        Build build = node.link().builds().get(version);
+        if (build == null) {
+            throw new Problem(409, version + " is retired or was never deployed");
+        }
+        Restatement restatement = new Restatement(node, fromS, untilS, version, build, request.flag("dry_run"));
+        if (!turn.tryAcquire()) {
+            throw new Problem(409, "this node is restating already; try again when that is done");
+        }
+        return CompletableFuture.supplyAsync(() -> Response.json(restatement.run()), thread)
+                .whenComplete((response, failure) -> turn.release());
+    }
+
+    private long boundary(Request request, String name) {
+        Instant time = request.time(name);
+        Window around = Window.containing(node.settings().smallestS(), time.getEpochSecond());
+        if (!time.equals(Instant.ofEpochSecond(around.startS()))) {
+            throw Problem.badRequest("'" + name + "' is not a window boundary; the nearest are "
+                    + Instant.ofEpochSecond(around.startS()) + " and " + Instant.ofEpochSecond(around.endS()));
+        }
+        return around.startS();
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+    }
+}

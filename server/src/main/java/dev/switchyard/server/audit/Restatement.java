@@ -1,0 +1,256 @@
+package dev.switchyard.server.audit;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.ledger.Origin;
+import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.rows.WindowTables;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.Task;
+import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.RemoteAdjustments;
+import dev.switchyard.server.ledger.RemoteLedger;
+import dev.switchyard.server.partition.Replay;
+import dev.switchyard.transport.Futures;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Computes the sealed windows within a span again, and records how they differ from their adjusted totals. It works in
+ * pieces, oldest first: some windows, and as many buckets as fit its memory. Each piece is right by itself, so a run that
+ * fails half way is simply run again. It blocks its thread.
+ */
+final class Restatement {
+    private static final int SMALLEST_WINDOWS_AT_ONCE = 64;
+    private static final int MAX_PASSES = 5;
+    private static final int MAX_LISTED = 1000;
+
+    /** @param maxBytes what the rows of one piece may take */
+    record Services(Settings settings, ClusterLink link, RemoteLedger ledger, Replays replays, long maxBytes) {}
+
+    /** The windows within {@code span}, which is itself none. */
+    private record Piece(Window span, BucketSet buckets) {}
+
+    private static final class TooLarge extends Exception {}
+
+    private final Services node;
+    private final Settings settings;
+    private final RemoteAdjustments adjustments;
+    private final Window whole;
+    private final String version;
+    private final Build build;
+    private final boolean dryRun;
+
+    private final List<RestateReport.Difference> listed = new ArrayList<>();
+    private long count;
+    private boolean hasOffered;
+
+    Restatement(Services node, long fromS, long untilS, String version, Build build, boolean dryRun) {
+        this.node = node;
+        this.version = version;
+        this.build = build;
+        this.dryRun = dryRun;
+        settings = node.settings;
+        adjustments = node.ledger.adjustments();
+        whole = new Window(untilS - fromS, fromS);
+    }
+
+    RestateReport run() {
+        try {
+            check();
+            List<BucketSet> shares = List.of(BucketSet.ALL);
+            long stepS = Math.max(1, SMALLEST_WINDOWS_AT_ONCE * settings.smallestS() / settings.largestS())
+                    * settings.largestS();
+            for (long fromS = whole.startS(); fromS < whole.endS(); ) {
+                long untilS =
+                        Math.min(whole.endS(), Window.containing(stepS, fromS).endS());
+                Window span = new Window(untilS - fromS, fromS);
+                shares = shares.stream()
+                        .flatMap(buckets -> restateOrSplit(new Piece(span, buckets)).stream())
+                        .toList();
+                fromS = untilS;
+            }
+        } catch (CompletionException | Problem e) {
+            throw explained(Futures.cause(e));
+        }
+        Map<String, Long> windows = new LinkedHashMap<>();
+        settings.windowsS()
+                .forEach(sizeS -> windows.put(
+                        Durations.format(sizeS), within(whole, sizeS).count()));
+        return new RestateReport(version, build.id(), dryRun, windows, count, listed);
+    }
+
+    private Problem explained(Throwable failure) {
+        if (hasOffered) {
+            return new Problem(503, failure.getMessage() + ". Some windows may be restated; run it again for the rest");
+        }
+        return failure instanceof Problem problem ? problem : new Problem(503, String.valueOf(failure.getMessage()));
+    }
+
+    private void check() {
+        IntStream.range(0, settings.partitions())
+                .mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
+                .toList()
+                .forEach(CompletableFuture::join);
+        windowsOf(whole).forEach(window -> requireSealed(read(window, Selection.NONE)));
+    }
+
+    private WindowView read(Window window, Selection rows) {
+        return node.ledger.window(window, rows, Duration.ZERO).join();
+    }
+
+    private static WindowView requireSealed(WindowView view) {
+        WindowHeader header = view.header();
+        if (header == null || !header.sealed()) {
+            throw new Problem(409, view.window() + (view.expired() ? " has expired" : " is not sealed yet"));
+        }
+        if (view.origin() != Origin.OWN) {
+            throw new Problem(
+                    409, view.window() + " is from before this cluster was restored, so its events are not all here");
+        }
+        return view;
+    }
+
+    private List<Window> windowsOf(Window span) {
+        return settings.windowsS().stream()
+                .flatMap(sizeS -> within(span, sizeS))
+                .toList();
+    }
+
+    private static Stream<Window> within(Window span, long sizeS) {
+        return Stream.iterate(
+                Window.containing(sizeS, span.startS() + sizeS - 1),
+                window -> window.endS() <= span.endS(),
+                window -> new Window(sizeS, window.endS()));
+    }
+
+    /** Returns the sets of buckets that turned out to fit, which the next span begins with. */
+    private List<BucketSet> restateOrSplit(Piece piece) {
+        try {
+            restate(piece);
+            return List.of(piece.buckets);
+        } catch (TooLarge e) {
+            int half = piece.buckets.size() / 2;
+            if (half == 0) {
+                throw new Problem(
+                        409,
+                        "the rows of bucket " + piece.buckets.stream().sum() + " from "
+                                + Instant.ofEpochSecond(piece.span.startS())
+                                + " on do not fit in memory; use a node with a larger heap");
+            }
+            return Stream.of(
+                            piece.buckets.stream().limit(half),
+                            piece.buckets.stream().skip(half))
+                    .flatMap(buckets -> restateOrSplit(new Piece(piece.span, BucketSet.of(buckets))).stream())
+                    .toList();
+        }
+    }
+
+    /** The ledger leaves out a difference that another adjustment has made wrong meanwhile, which takes another pass. */
+    private void restate(Piece piece) throws TooLarge {
+        for (int pass = 0; pass < MAX_PASSES; pass++) {
+            RemoteAdjustments.Cut cut = adjustments.cut().join();
+            List<AdjustmentBlock> wanted = differences(piece, cut);
+            List<AdjustmentBlock> taken = dryRun || wanted.isEmpty() ? wanted : record(piece, wanted, cut.newest());
+            taken.forEach(this::note);
+            if (taken.size() == wanted.size()) {
+                return;
+            }
+        }
+        throw new Problem(503, "other adjustments of these windows keep arriving");
+    }
+
+    private List<AdjustmentBlock> differences(Piece piece, RemoteAdjustments.Cut cut) throws TooLarge {
+        Map<Window, List<AdjustmentBlock>> earlier = adjustmentsOf(piece, 0, cut.newest());
+        WindowTables again = computeAgain(piece, cut);
+        List<AdjustmentBlock> found = new ArrayList<>();
+        for (Window window : windowsOf(piece.span)) {
+            RowTable adjusted = new RowTable();
+            adjusted.addAll(requireSealed(read(window, new Selection(null, piece.buckets)))
+                    .totals()
+                    .rows()
+                    .block());
+            earlier.getOrDefault(window, List.of()).forEach(block -> adjusted.addAll(block.rows()));
+            found.addAll(AdjustmentBlock.restated(window, version, adjusted, again.of(window)));
+            if (found.stream().mapToLong(AdjustmentBlock::bytes).sum() > node.maxBytes) {
+                throw new TooLarge();
+            }
+        }
+        return found;
+    }
+
+    /** With just the backfilled events that the cut's adjustments hold, so that both sides count the same events. */
+    private WindowTables computeAgain(Piece piece, RemoteAdjustments.Cut cut) throws TooLarge {
+        List<Replay> replays = IntStream.range(0, settings.partitions())
+                .mapToObj(partition -> new Replay(
+                        partition,
+                        version,
+                        build,
+                        new Task.Scope(piece.span, piece.buckets, cut.cursors().get(partition)),
+                        settings.sealsAtS(piece.span),
+                        settings.smallestS(),
+                        node.maxBytes))
+                .toList();
+        WindowTables again = new WindowTables(settings.smallestS());
+        if (!node.replays.run(replays, again).join()) {
+            throw new TooLarge();
+        }
+        return again;
+    }
+
+    private Map<Window, List<AdjustmentBlock>> adjustmentsOf(Piece piece, long afterPosition, long throughPosition)
+            throws TooLarge {
+        List<AdjustmentBlock> found = new ArrayList<>();
+        for (long sizeS : settings.windowsS()) {
+            RemoteAdjustments.Span span = new RemoteAdjustments.Span(
+                    new Window(sizeS, piece.span.startS()),
+                    piece.span.endS(),
+                    new Selection(null, piece.buckets),
+                    afterPosition,
+                    throughPosition);
+            found.addAll(adjustments.blocks(span).join().orElseThrow(TooLarge::new));
+        }
+        return found.stream().collect(Collectors.groupingBy(AdjustmentBlock::window));
+    }
+
+    /** Returns those that the ledger now has. */
+    private List<AdjustmentBlock> record(Piece piece, List<AdjustmentBlock> wanted, long seenPosition) throws TooLarge {
+        hasOffered = true;
+        AdjustmentSlice.Basis basis = AdjustmentSlice.Basis.restating(seenPosition);
+        AdjustmentSlice.cut(basis, ThreadLocalRandom.current().nextLong(), wanted, AdjustmentSlice.MAX_BYTES)
+                .forEach(slice -> adjustments.offer(slice).join());
+        Map<Window, List<AdjustmentBlock>> later = adjustmentsOf(piece, seenPosition, Long.MAX_VALUE);
+        return wanted.stream()
+                .filter(block ->
+                        later.getOrDefault(block.window(), List.of()).stream().anyMatch(block::isLike))
+                .toList();
+    }
+
+    private void note(AdjustmentBlock block) {
+        count += block.size();
+        if (listed.size() < MAX_LISTED) {
+            block.adjustments().stream()
+                    .limit(MAX_LISTED - listed.size())
+                    .map(RestateReport.Difference::of)
+                    .forEach(listed::add);
+        }
+    }
+}

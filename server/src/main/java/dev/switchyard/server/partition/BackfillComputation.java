@@ -1,0 +1,101 @@
+package dev.switchyard.server.partition;
+
+import dev.switchyard.core.backfill.BackfillRun;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.server.worker.RunListener;
+import dev.switchyard.server.worker.SideWorkers;
+import dev.switchyard.server.worker.WorkerProcess;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One {@link BackfillRun} in a worker process. */
+final class BackfillComputation implements RunListener {
+    private static final long PATIENCE_S = 120;
+
+    private final BackfillRun run;
+    private final Consumer<WorkerReport.Stuck> onStuck;
+    private final CompletableFuture<List<Commit.Block>> result =
+            new CompletableFuture<List<Commit.Block>>().orTimeout(PATIENCE_S, TimeUnit.SECONDS);
+    private final List<Commit.Block> blocks = new ArrayList<>();
+    private long bytes;
+
+    BackfillComputation(BackfillRun run, Consumer<WorkerReport.Stuck> onStuck) {
+        this.run = run;
+        this.onStuck = onStuck;
+    }
+
+    CompletableFuture<List<Commit.Block>> start(SideWorkers workers, Build build) {
+        workers.lease(build, result).thenAccept(this::feed).exceptionally(failure -> {
+            result.completeExceptionally(failure);
+            return null;
+        });
+        return result;
+    }
+
+    private void feed(WorkerProcess worker) {
+        long attempt = run.task().attempt();
+        worker.open(run.task(), run.from(), this);
+        for (int index = 0; index < run.entries().size(); index++) {
+            worker.feed(attempt, index, run.entries().get(index));
+        }
+        result.whenComplete((rows, failure) -> worker.close(attempt));
+    }
+
+    @Override
+    public void committed(Commit chunk) {
+        if (result.isDone()) {
+            return;
+        }
+        bytes += chunk.bytes();
+        blocks.addAll(chunk.blocks());
+        if (bytes > BackfillRun.MAX_ROW_BYTES) {
+            ended(tooManyRows(chunk));
+        } else if (chunk.last()) {
+            result.complete(blocks);
+        }
+    }
+
+    private WorkerReport.Stuck tooManyRows(Commit chunk) {
+        Commit.Block block = blocks.get(blocks.size() - 1);
+        RowReader row = new RowReader(block.rows());
+        row.next();
+        String error = "it makes over " + (BackfillRun.MAX_ROW_BYTES >> 20) + " MiB of rows from one batch of events";
+        return new WorkerReport.Stuck(
+                chunk.partition(),
+                row.tenant(),
+                row.meter(),
+                "",
+                "",
+                Instant.ofEpochSecond(block.windowStartS()),
+                error);
+    }
+
+    @Override
+    public void credited(long fedBytes) {}
+
+    @Override
+    public void reachedMark() {}
+
+    @Override
+    public void ended(WorkerReport.@Nullable Stuck event) {
+        if (event != null) {
+            onStuck.accept(new WorkerReport.Stuck(
+                    event.partition(),
+                    event.tenant(),
+                    event.meter(),
+                    event.source(),
+                    event.id(),
+                    event.time(),
+                    "in a backfill, for which only adjustments wait: " + event.error()));
+        }
+        result.completeExceptionally(new IllegalStateException(event == null ? "the worker died" : event.error()));
+    }
+}

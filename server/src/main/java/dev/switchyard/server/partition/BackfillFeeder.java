@@ -1,0 +1,175 @@
+package dev.switchyard.server.partition;
+
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.backfill.BackfillRun;
+import dev.switchyard.core.backfill.Backfiller;
+import dev.switchyard.core.partition.PartitionLeader;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.server.runtime.Loop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a leading partition's {@link Backfiller} its log, its workers and the ledger. It lives on the partition's loop. */
+final class BackfillFeeder implements Backfiller.Host {
+    private static final Logger LOG = LoggerFactory.getLogger(BackfillFeeder.class);
+
+    private record Waiter(long index, CompletableFuture<Void> recorded) {}
+
+    private final int partition;
+    private final Feed.Source source;
+    private final Partitions.Shared node;
+    private final PartitionLeader leader;
+    private final Backfiller backfiller;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final Set<Lane> stuck = new HashSet<>();
+    private long recordedIndex;
+    private boolean closed;
+
+    BackfillFeeder(int partition, Feed.Source source, Partitions.Shared node, PartitionLeader leader) {
+        this.partition = partition;
+        this.source = source;
+        this.node = node;
+        this.leader = leader;
+        backfiller = new Backfiller(node.settings(), partition, AdjustmentSlice.MAX_BYTES, this);
+    }
+
+    void poll() {
+        if (!closed) {
+            backfiller.poll(source.state(), Loop.nowMs());
+        }
+    }
+
+    /** Completes the future once the ledger has every backfill that is in the log now. It may never. */
+    void whenRecorded(CompletableFuture<Void> recorded) {
+        NavigableSet<Long> unrecorded = source.state().unrecordedBackfills();
+        if (unrecorded.isEmpty() || unrecorded.last() <= recordedIndex) {
+            recorded.complete(null);
+        } else {
+            waiters.removeIf(waiter -> waiter.recorded.isDone());
+            waiters.add(new Waiter(unrecorded.last(), recorded));
+        }
+    }
+
+    @Override
+    public Timeline timeline() {
+        return node.timeline().get();
+    }
+
+    @Override
+    public Set<String> deployed() {
+        return node.link().builds().keySet();
+    }
+
+    @Override
+    public long newAttempt() {
+        return ThreadLocalRandom.current().nextLong();
+    }
+
+    @Override
+    public void read(long index, Consumer<Bytes> entry, Runnable failed) {
+        deliver(CompletableFuture.supplyAsync(() -> stored(index), source.readers()), entry, failed);
+    }
+
+    private Bytes stored(long index) {
+        try {
+            return source.replica().read(index, 1).get(0).bytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void compute(BackfillRun run, Consumer<List<Commit.Block>> rows, Runnable failed) {
+        Build build = node.link().builds().get(run.version());
+        if (build == null) {
+            source.loop().execute(failed);
+            return;
+        }
+        BackfillComputation computation = new BackfillComputation(
+                run, event -> source.loop().execute(() -> setStuck(Lane.owner(run.version()), event)));
+        deliver(computation.start(node.sideWorkers(), build), rows, failed);
+    }
+
+    private void setStuck(Lane lane, WorkerReport.Stuck event) {
+        if (!closed) {
+            if (stuck.add(lane)) {
+                LOG.warn(
+                        "{} is stuck in a backfill of partition {}: {}",
+                        lane,
+                        partition,
+                        Json.MAPPER.valueToTree(event));
+            }
+            node.workers().setStuck(lane, stuckKey(), event);
+        }
+    }
+
+    /** Apart from the lane's own report for this partition. */
+    private int stuckKey() {
+        return ~partition;
+    }
+
+    @Override
+    public void offer(AdjustmentSlice slice, LongConsumer cursor, Runnable failed) {
+        deliver(node.sender().adjustments().offer(slice), cursor::accept, failed);
+    }
+
+    @Override
+    public void recorded(long index) {
+        recordedIndex = index;
+        leader.recordedBackfills(index);
+        clearStuck();
+        while (!waiters.isEmpty() && waiters.element().index <= index) {
+            waiters.remove().recorded.complete(null);
+        }
+        poll();
+    }
+
+    @Override
+    public void differed(String version) {
+        LOG.warn(
+                "{} differs from its base on backfilled events of partition {}; the base's rows are billed",
+                version,
+                partition);
+    }
+
+    private <T> void deliver(CompletableFuture<T> call, Consumer<T> result, Runnable failed) {
+        call.whenComplete((value, failure) -> source.loop().execute(() -> {
+            if (closed) {
+                return;
+            }
+            if (failure == null) {
+                result.accept(value);
+            } else {
+                LOG.debug("A backfill of partition {} will be tried again", partition, failure);
+                failed.run();
+            }
+        }));
+    }
+
+    private void clearStuck() {
+        stuck.forEach(lane -> node.workers().setStuck(lane, stuckKey(), null));
+        stuck.clear();
+    }
+
+    void close() {
+        closed = true;
+        clearStuck();
+    }
+}
