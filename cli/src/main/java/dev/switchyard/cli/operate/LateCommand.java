@@ -5,7 +5,10 @@ import dev.switchyard.cli.Table;
 import dev.switchyard.client.api.LateEvents;
 import picocli.CommandLine.Command;
 
-@Command(name = "late", description = "List the events that were refused as too late, so that they can be credited.")
+@Command(
+        name = "late",
+        description = "List the events that were refused as too late, and have not been billed since.",
+        subcommands = LateBillCommand.class)
 public final class LateCommand extends RefusalListCommand {
     @Override
     public Integer call() {

@@ -1,6 +1,7 @@
 package dev.switchyard.cli.operate;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ClusterApi;
 import java.util.List;
@@ -29,6 +30,10 @@ abstract class RefusalListCommand extends ClusterCommand {
         if (next != null) {
             out.note("There are more: add --after " + next);
         }
+        noteWhatIsMissing(out, dropped, missingNodes);
+    }
+
+    static void noteWhatIsMissing(Output out, long dropped, List<String> missingNodes) {
         if (dropped > 0) {
             out.note("Not listed, because the store is bounded: " + Text.count(dropped, "refusal") + ".");
         }

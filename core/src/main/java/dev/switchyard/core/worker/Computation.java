@@ -127,6 +127,14 @@ public final class Computation implements LogReader.Listener {
         }
     }
 
+    @Override
+    public void backfilled(long index, BlockReader event) {
+        Task.Scope audit = task.audit();
+        if (audit != null && index <= audit.backfilledThrough()) {
+            events(event, true);
+        }
+    }
+
     /** Passes over the usual window's events that are another lane's, with no branch: in a ramp it would be a coin toss. */
     private int choose(BlockReader event, int found, Open usual, long[] share) {
         char[] buckets = event.seriesNames().buckets();
@@ -178,9 +186,7 @@ public final class Computation implements LogReader.Listener {
     private BucketSet share(Window window) {
         Task.Scope audit = task.audit();
         if (audit != null) {
-            boolean inside =
-                    Window.containing(audit.window().sizeS(), window.startS()).equals(audit.window());
-            return inside ? audit.buckets() : BucketSet.NONE;
+            return audit.holds(window) ? audit.buckets() : BucketSet.NONE;
         }
         if (task.lane().role() == Lane.Role.SHADOW && reader.timeS() >= settings.closesAtS(window)) {
             return BucketSet.NONE; // Shadows are compared as of the close.

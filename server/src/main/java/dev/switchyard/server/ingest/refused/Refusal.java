@@ -24,6 +24,20 @@ record Refusal(long atS, byte code, String detail, boolean asText, Bytes event) 
         return new Refusal(atS, Verdict.INVALID.code(), invalid.problem(), true, start);
     }
 
+    /** Says that a late event has since counted. It takes the place of the event's refusal, and hides its copies. */
+    static Refusal settled(long atS, Bytes event) {
+        return new Refusal(atS, Verdict.ADJUSTED.code(), "", false, event);
+    }
+
+    boolean isSettled() {
+        return code == Verdict.ADJUSTED.code();
+    }
+
+    /** Of two entries for one identity, the one that tells how it stands. */
+    static Refusal newer(Refusal one, Refusal other) {
+        return one.atS > other.atS || (one.atS == other.atS && !other.isSettled()) ? one : other;
+    }
+
     Verdict verdict() {
         return Verdict.of(code);
     }

@@ -2,6 +2,7 @@ package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.core.control.Member;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.transport.Rpc;
 import java.time.Duration;
 import java.util.Arrays;
@@ -43,6 +44,14 @@ final class RefusalCopier {
         Arrays.setAll(copies, copy -> sendToNext(batch, untried, first));
         CompletableFuture.allOf(copies).thenRun(() -> first.complete(null));
         return first;
+    }
+
+    /** Completes normally, once every member that answers has the batch, this one included. */
+    CompletableFuture<Void> copyToAll(RefusalBatch batch) {
+        return CompletableFuture.allOf(members.get().stream()
+                .map(member -> peers.call(member.peerAddress(), IngestProtocol.COPY_REFUSALS, TIMEOUT, batch.message())
+                        .exceptionally(failure -> Bytes.EMPTY))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     private Queue<Member> nextMembers() {

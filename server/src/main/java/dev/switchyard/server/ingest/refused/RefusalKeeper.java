@@ -52,6 +52,11 @@ final class RefusalKeeper implements AutoCloseable {
         return MAX_QUEUED_BYTES - queuedBytes.get();
     }
 
+    /** The room that can be used without costing a refusal its place. */
+    long spareRoom() {
+        return room() - MAX_QUEUED_BYTES * 3 / 4;
+    }
+
     /**
      * Completes once the write has been tried.
      *

@@ -32,7 +32,7 @@ public final class RefusalListing {
     private final Rpc peers;
     private final Supplier<List<Member>> members;
 
-    private record Merged(List<Refusal> refusals, @Nullable String next, long dropped, List<String> missing) {}
+    record Merged(List<Refusal> refusals, @Nullable String next, long dropped, List<String> missing) {}
 
     RefusalListing(Rpc peers, Supplier<List<Member>> members) {
         this.peers = peers;
@@ -61,7 +61,15 @@ public final class RefusalListing {
                         page.missing));
     }
 
-    private CompletableFuture<Merged> list(
+    /** Reads on past events that have been billed, so that only the last page is empty. */
+    CompletableFuture<Merged> list(RefusalList list, @Nullable String tenant, @Nullable String after, int limit) {
+        return fetch(list, tenant, after, limit)
+                .thenCompose(page -> page.refusals.isEmpty() && page.next != null
+                        ? list(list, tenant, page.next, limit)
+                        : CompletableFuture.completedFuture(page));
+    }
+
+    private CompletableFuture<Merged> fetch(
             RefusalList list, @Nullable String tenant, @Nullable String after, int limit) {
         List<Member> nodes = members.get();
         if (nodes.isEmpty()) {
@@ -97,20 +105,21 @@ public final class RefusalListing {
         pages.stream()
                 .flatMap(page -> page.entries().stream())
                 .forEach(entry -> merged.merge(
-                        entry.key(),
-                        entry,
-                        (a, b) -> a.refusal().atS() >= b.refusal().atS() ? a : b));
+                        entry.key(), entry, (a, b) -> new Entry(a.key(), Refusal.newer(a.refusal(), b.refusal()))));
         // Past the end of a page that was cut short, that node's events would be passed over.
         Optional<byte[]> completeTo = pages.stream()
                 .filter(RefusalPage::more)
                 .map(page -> page.entries().get(page.entries().size() - 1).key())
                 .min(KEY_ORDER);
         Map<byte[], Entry> complete = completeTo.isEmpty() ? merged : merged.headMap(completeTo.get(), true);
-        List<Entry> entries = complete.values().stream().limit(limit).toList();
-        boolean more = completeTo.isPresent() || merged.size() > limit;
+        List<Entry> open = complete.values().stream()
+                .filter(entry -> !entry.refusal().isSettled())
+                .toList();
+        Optional<byte[]> next =
+                open.size() > limit ? Optional.of(open.get(limit - 1).key()) : completeTo;
         return new Merged(
-                entries.stream().map(Entry::refusal).toList(),
-                more ? HexFormat.of().formatHex(entries.get(entries.size() - 1).key()) : null,
+                open.stream().limit(limit).map(Entry::refusal).toList(),
+                next.map(HexFormat.of()::formatHex).orElse(null),
                 pages.stream().mapToLong(RefusalPage::dropped).sum(),
                 missing.stream().sorted().toList());
     }

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.rocksdb.CompactionOptionsFIFO;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.InfoLogLevel;
@@ -100,9 +102,22 @@ final class RefusalStore implements AutoCloseable {
      */
     void add(List<Refusal> refusals, int own, long newlySkipped) throws RocksDBException {
         long count = written + own;
+        Set<ByteBuffer> added = new HashSet<>();
         try (WriteBatch batch = new WriteBatch()) {
             for (Refusal refusal : refusals) {
-                batch.put(keys.of(refusal), refusal.write(start()).bytes().copy());
+                byte[] key = keys.of(refusal);
+                if (!refusal.isSettled()) {
+                    batch.put(key, refusal.write(start()).bytes().copy());
+                    added.add(ByteBuffer.wrap(key));
+                } else if (added.contains(ByteBuffer.wrap(key)) || db.get(key) != null) {
+                    // Only where it hides something, or a large backfill would push unbilled events out of the store.
+                    batch.put(
+                            key,
+                            Refusal.settled(refusal.atS(), Bytes.EMPTY)
+                                    .write(start())
+                                    .bytes()
+                                    .copy());
+                }
             }
             Encoder totals = start().putVarint(count).putVarint(skipped + newlySkipped);
             batch.put(marker(written), totals.bytes().copy());
@@ -124,12 +139,15 @@ final class RefusalStore implements AutoCloseable {
             byte[] next = Arrays.copyOf(query.after(), query.after().length + 1);
             cursor.seek(Arrays.compareUnsigned(next, query.prefix()) > 0 ? next : query.prefix());
             List<RefusalPage.Entry> entries = new ArrayList<>();
+            int listed = 0;
             for (long bytes = 0;
-                    matches(cursor, query) && entries.size() < query.maxEntries() && bytes < query.maxBytes();
+                    matches(cursor, query) && listed < query.maxEntries() && bytes < query.maxBytes();
                     cursor.next()) {
                 byte[] value = cursor.value();
-                entries.add(new RefusalPage.Entry(cursor.key(), refusal(value)));
-                bytes += value.length;
+                Refusal refusal = refusal(value);
+                entries.add(new RefusalPage.Entry(cursor.key(), refusal));
+                listed += refusal.isSettled() ? 0 : 1;
+                bytes += RefusalKeys.LENGTH + value.length;
             }
             cursor.status();
             return new RefusalPage(entries, matches(cursor, query), trimmed + skipped + newlySkipped);

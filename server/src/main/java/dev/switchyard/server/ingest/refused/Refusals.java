@@ -44,6 +44,35 @@ public final class Refusals implements AutoCloseable {
         return (partition, events) -> ingress.submit(partition, events).thenCompose(verdicts -> keep(events, verdicts));
     }
 
+    /** As {@link #around}. As far as there is room, it also takes the events that were backfilled off the late list. */
+    public PartitionIngress aroundBackfill(PartitionIngress ingress) {
+        PartitionIngress keeping = around(ingress);
+        return (partition, events) ->
+                keeping.submit(partition, events).thenCompose(verdicts -> settle(events, verdicts));
+    }
+
+    private CompletableFuture<Verdicts> settle(Bytes events, Verdicts verdicts) {
+        RefusalKeeper keeper = keeper(RefusalList.LATE);
+        RefusalBatch.Builder settled = new RefusalBatch.Builder(RefusalList.LATE, keeper.spareRoom());
+        EventReader event = new EventReader(events);
+        for (int index = 0; index < verdicts.codes().length && event.next(); index++) {
+            if (verdicts.get(index) == Verdict.ADJUSTED) {
+                settled.add(Refusal.settled(
+                        verdicts.loggedAtS(), new Bytes(event.array(), event.offset(), event.length())));
+            }
+        }
+        return settled.taken == 0
+                ? CompletableFuture.completedFuture(verdicts)
+                : keep(settled.build(), 0).thenApply(kept -> verdicts);
+    }
+
+    /** Takes these events off the late list of every node that answers. */
+    CompletableFuture<Void> settleEverywhere(List<Refusal> settled) {
+        RefusalBatch.Builder batch = new RefusalBatch.Builder(RefusalList.LATE, Long.MAX_VALUE);
+        settled.forEach(batch::add);
+        return settled.isEmpty() ? CompletableFuture.completedFuture(null) : copier.copyToAll(batch.build());
+    }
+
     /** For events that reach no partition. It copies their texts, and completes normally within about a second. */
     public CompletableFuture<Void> keepInvalid(List<InvalidEvent> events) {
         long nowS = link.timeline().timeS();
@@ -110,8 +139,12 @@ public final class Refusals implements AutoCloseable {
         if (gathered.taken == 0) {
             return CompletableFuture.completedFuture(null);
         }
+        return keep(batch, gathered.taken);
+    }
+
+    private CompletableFuture<Void> keep(RefusalBatch batch, int own) {
         return CompletableFuture.allOf(
-                keeper.add(batch, gathered.taken).completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS),
+                keeper(batch.list()).add(batch, own).completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS),
                 copier.copy(batch).completeOnTimeout(null, MAX_COPY_WAIT_MS, TimeUnit.MILLISECONDS));
     }
 

@@ -1,0 +1,83 @@
+package dev.switchyard.cli.operate;
+
+import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.Text;
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.client.api.LateBill;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "bill",
+        description = {
+            "Bill the listed late events as adjustments, each exactly once, and take them off the list.",
+            "An event that may have counted stays listed."
+        })
+final class LateBillCommand extends ClusterCommand {
+    private static final int ATTEMPTS = 5;
+
+    @Option(names = "--tenant", paramLabel = "TENANT", description = "Only this tenant's.")
+    private @Nullable String tenant;
+
+    @Override
+    public Integer call() {
+        ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30)).withTimeout(Duration.ofSeconds(30));
+        LateBill all = billAll(api);
+        // The next round lists only what is left.
+        for (int attempt = 1; all.unknown() > 0 && attempt < ATTEMPTS; attempt++) {
+            all = sum(new LateBill(all.adjusted(), all.duplicate(), 0, 0, null, 0, List.of()), billAll(api));
+        }
+        if (all.unknown() > 0) {
+            throw Failure.unknown(
+                    text(all) + "\n" + Text.count(all.unknown(), "event") + " got no verdict; run it again");
+        }
+        out.result(all, text(all));
+        RefusalListCommand.noteWhatIsMissing(out, all.dropped(), all.missingNodes());
+        return 0;
+    }
+
+    private LateBill billAll(ClusterApi api) {
+        LateBill all = billPage(api, null);
+        while (all.next() != null) {
+            all = sum(all, billPage(api, all.next()));
+        }
+        return all;
+    }
+
+    private LateBill billPage(ClusterApi api, @Nullable String after) {
+        StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+        if (tenant != null) {
+            query.add("tenant=" + ClusterApi.escape(tenant));
+        }
+        if (after != null) {
+            query.add("after=" + ClusterApi.escape(after));
+        }
+        return api.postRepeatable("/v1/late-events/bill" + query, new byte[0], LateBill.class);
+    }
+
+    private static LateBill sum(LateBill earlier, LateBill later) {
+        return new LateBill(
+                earlier.adjusted() + later.adjusted(),
+                earlier.duplicate() + later.duplicate(),
+                earlier.mayHaveCounted() + later.mayHaveCounted(),
+                earlier.unknown() + later.unknown(),
+                later.next(),
+                later.dropped(),
+                Stream.concat(earlier.missingNodes().stream(), later.missingNodes().stream())
+                        .distinct()
+                        .toList());
+    }
+
+    private static String text(LateBill all) {
+        return "Billed " + Text.count(all.adjusted(), "event") + " as adjustments."
+                + (all.duplicate() == 0 ? "" : "\nHad counted already: " + all.duplicate() + ".")
+                + (all.mayHaveCounted() == 0
+                        ? ""
+                        : "\nStill listed, since they may have counted: " + all.mayHaveCounted() + ".");
+    }
+}
