@@ -149,6 +149,18 @@ MISTAKES = {
     "after all machines have restarted, log time crosses any gap": [
         ("ClusterClock", "UNVOUCHED_MS = 6 * 3_600_000", "UNVOUCHED_MS = Long.MAX_VALUE"),
     ],
+    "`latest` keeps the amount that arrives last": [
+        ("RowArena", "return state.timeNanos() > timeNanos(row);", "return true;"),
+    ],
+    "a row forgets the time of its latest amount when it is stored": [
+        ("RowArena", ".at(timeNanos(row))", ""),
+    ],
+    "a missing amount takes part in a row's minimum": [
+        ("RowArena", "|| state.amount().isAbsent()) {", ") {"),
+    ],
+    "a distinct row counts a member each time it comes": [
+        ("RowFolder", "Long.signum(row.count() - row.withoutValue())", "row.count() - row.withoutValue()"),
+    ],
     "a version retires by log time alone": [
         ("Tenure", "if (ledger == null ||", "if (endsAtS > 0) { return null; } if (ledger == null ||"),
     ],

@@ -16,9 +16,9 @@ import java.util.function.BooleanSupplier;
 final class Operator {
     private static final List<Map<String, String>> JOBS = List.of(
             Map.of(),
-            Map.of("scale", "1000"),
+            Map.of("scale", "1000", "gauges", "on"),
             Map.of("scale", "0.001", "fee", "0.25"),
-            Map.of("free", "calls"),
+            Map.of("free", "calls", "gauges", "on"),
             Map.of("scale", "7", "fails_on", Traffic.RARE_METER));
 
     private final World world;

@@ -1,24 +1,68 @@
 package dev.switchyard.simulator.check;
 
+import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Works out totals from accepted events, with none of the system's arithmetic. */
 final class Expected {
-    record Series(String tenant, String meter) {}
-
-    /** The sum has no trailing zeros, so that equal sums are equal. */
-    record Sum(long count, BigDecimal sum) {
-        Sum {
-            sum = sum.stripTrailingZeros();
+    /** Each member of a distinct meter has its own. */
+    record Series(
+            String tenant,
+            String meter,
+            Aggregate aggregate,
+            Map<String, String> dimensions,
+            @Nullable String member) {
+        Series(String tenant, String meter) {
+            this(tenant, meter, Aggregate.SUM, Map.of(), null);
         }
 
-        Sum plus(Sum other) {
-            return new Sum(count + other.count, sum.add(other.sum));
+        static Series of(Row row) {
+            return new Series(
+                    row.tenant(),
+                    row.meter(),
+                    Objects.requireNonNullElse(row.aggregate(), Aggregate.SUM),
+                    row.dimensions(),
+                    null);
+        }
+    }
+
+    /** The value has no trailing zeros, so that equal ones are equal. Only a latest amount has a time. */
+    record Sum(long count, long withoutValue, @Nullable BigDecimal value, long timeNanos) {
+        Sum {
+            value = value == null ? null : value.stripTrailingZeros();
+        }
+
+        static Sum of(Row row) {
+            return new Sum(row.count(), row.withoutValue(), row.value(), 0);
+        }
+
+        static Sum one(@Nullable BigDecimal value, long timeNanos) {
+            return new Sum(1, value == null ? 1 : 0, value, value == null ? 0 : timeNanos);
+        }
+
+        Sum plus(Sum other, Aggregate aggregate) {
+            Sum kept = value == null ? other : other.value == null ? this : merge(aggregate, value, other.value, other);
+            return new Sum(count + other.count, withoutValue + other.withoutValue, kept.value, kept.timeNanos);
+        }
+
+        private Sum merge(Aggregate aggregate, BigDecimal own, BigDecimal others, Sum other) {
+            return switch (aggregate) {
+                case SUM -> one(own.add(others), 0);
+                case MAX, DISTINCT -> one(own.max(others), 0);
+                case MIN -> one(own.min(others), 0);
+                case LATEST ->
+                    timeNanos == other.timeNanos
+                            ? one(own.max(others), timeNanos)
+                            : timeNanos > other.timeNanos ? this : other;
+            };
         }
     }
 
@@ -34,9 +78,21 @@ final class Expected {
     Map<Series, Sum> rows(Window window, long asOfS, Map<String, BucketSet> versions) {
         Map<Series, Sum> rows = new HashMap<>();
         for (AcceptedEvents.Acceptance accepted : events.in(window, asOfS)) {
-            additions(accepted.event(), versions).forEach((series, sum) -> rows.merge(series, sum, Sum::plus));
+            additions(accepted.event(), versions)
+                    .forEach((series, sum) ->
+                            rows.merge(series, sum, (one, other) -> one.plus(other, series.aggregate)));
         }
         return rows;
+    }
+
+    /** As readers see them: without times, and with a distinct meter's members added up. */
+    static Map<Series, Sum> shown(Map<Series, Sum> rows) {
+        Map<Series, Sum> shown = new HashMap<>();
+        rows.forEach((series, sum) -> shown.merge(
+                new Series(series.tenant, series.meter, series.aggregate, series.dimensions, null),
+                new Sum(sum.count, sum.withoutValue, sum.value, 0),
+                (one, other) -> one.plus(other, Aggregate.SUM)));
+        return shown;
     }
 
     /** In how many ticks after the window closed an event that adds something was logged. */
@@ -65,11 +121,29 @@ final class Expected {
         if (name.meter().equals(settings.get("free"))) {
             return Map.of();
         }
-        Series own = new Series(name.tenant(), name.meter());
-        Sum value = new Sum(1, event.valueOrZero().multiply(new BigDecimal(settings.getOrDefault("scale", "1"))));
+        BigDecimal scaled = event.valueOrZero().multiply(new BigDecimal(settings.getOrDefault("scale", "1")));
+        Map<Series, Sum> added = new HashMap<>();
+        added.put(new Series(name.tenant(), name.meter()), new Sum(1, event.value() == null ? 1 : 0, scaled, 0));
         String fee = settings.get("fee");
-        return fee == null
-                ? Map.of(own, value)
-                : Map.of(own, value, new Series(name.tenant(), "fees"), new Sum(1, new BigDecimal(fee)));
+        if (fee != null) {
+            added.put(new Series(name.tenant(), "fees"), Sum.one(new BigDecimal(fee), 0));
+        }
+        if (settings.containsKey("gauges")) {
+            addGauges(event, added);
+        }
+        return added;
+    }
+
+    private static void addGauges(Usage event, Map<Series, Sum> added) {
+        Usage.Identity name = event.identity();
+        Map<String, String> bySource = Map.of("source", name.source());
+        added.put(new Series(name.tenant(), "gauge", Aggregate.MAX, bySource, null), Sum.one(event.value(), 0));
+        added.put(new Series(name.tenant(), "gauge", Aggregate.MIN, Map.of(), null), Sum.one(event.value(), 0));
+        added.put(
+                new Series(name.tenant(), "gauge", Aggregate.LATEST, Map.of(), null),
+                Sum.one(event.value(), event.timeNanos()));
+        added.put(
+                new Series(name.tenant(), "gauge", Aggregate.DISTINCT, bySource, name.meter()),
+                Sum.one(BigDecimal.ONE, 0));
     }
 }

@@ -30,17 +30,12 @@ final class FinalIsExact {
         long sealsAtS = window.endS() + Math.max(settings.latenessS(), settings.graceS());
         Violation.unless(header.sealed() ? asOfS == sealsAtS : asOfS < sealsAtS, "seals at %d: %s", sealsAtS, header);
 
-        Map<Expected.Series, Expected.Sum> right =
-                expected.rows(window, asOfS, decisions.epochOf(window).owners());
+        Map<Expected.Series, Expected.Sum> right = Expected.shown(
+                expected.rows(window, asOfS, decisions.epochOf(window).owners()));
         right.keySet().removeIf(series -> tenant != null && !series.tenant().equals(tenant));
         for (Total total : totals) {
-            Expected.Sum sum = right.remove(new Expected.Series(total.tenant(), total.meter()));
-            Violation.unless(
-                    new Expected.Sum(total.count(), total.sum()).equals(sum),
-                    "%s should be %s in %s",
-                    total,
-                    sum,
-                    header);
+            Expected.Sum sum = right.remove(Expected.Series.of(total.row()));
+            Violation.unless(Expected.Sum.of(total.row()).equals(sum), "%s should be %s in %s", total, sum, header);
         }
         Violation.unless(right.isEmpty(), "%s are missing from %s", right, header);
     }

@@ -3,13 +3,15 @@ package dev.switchyard.simulator.node;
 import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
 import java.util.Map;
 
 /**
- * The stock job, with three more settings: {@code free} names a meter to filter out, {@code fee} is added to the meter
- * "fees" for each event, and {@code fails_on} names a meter on which it throws.
+ * The stock job, with four more settings: {@code free} names a meter to filter out, {@code fee} is added to the meter
+ * "fees" for each event, {@code gauges} adds a row of every other aggregate, and {@code fails_on}
+ * names a meter on which it throws.
  */
 public final class BillingJob implements Job {
     /** The job's own bug, as opposed to one in the code under test. */
@@ -41,6 +43,17 @@ public final class BillingJob implements Job {
             if (fee != null) {
                 meters.add("fees", new BigDecimal(fee));
             }
+            if (settings.containsKey("gauges")) {
+                addGauges(event, meters);
+            }
         }
+    }
+
+    private static void addGauges(Event event, Meters meters) {
+        BigDecimal value = event.hasValue() ? event.value() : null;
+        meters.add(Meter.max("gauge").by("source", event.source()), value);
+        meters.add(Meter.min("gauge"), value);
+        meters.add(Meter.latest("gauge"), value);
+        meters.addDistinct(Meter.distinct("gauge").by("source", event.source()), event.meter());
     }
 }
