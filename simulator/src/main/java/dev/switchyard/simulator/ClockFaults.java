@@ -34,6 +34,7 @@ final class ClockFaults {
         cluster = simulation.cluster;
         badClock = world.oneOf(cluster.control).machine;
         unwitnessedJumps = world.chance(0.5);
+simulation.client.machine.every(2300, () -> true, this::confirmIfStopped);
     }
 
     void stepOne() {
@@ -47,7 +48,7 @@ final class ClockFaults {
     void jumpAll() {
         if (jumpMs != 0) {
             jumpMs = 0;
-        } else if (!confirming && cluster.nodes.stream().allMatch(Node::canVouchForTime)) {
+        } else if (!confirming && allCanVouch()) {
             jumpMs = world.oneOf(List.of(-YEAR_MS, -50_000L, 50_000L, 7_200_000L, YEAR_MS));
         } else if (unwitnessedJumps && simulation.referee.decisions.timeS() > 0) {
             jumpMs = YEAR_MS;
@@ -62,21 +63,17 @@ final class ClockFaults {
         }
     }
 
-    void restartAllMachines(long downMs) {
-        if (isRestartFair()) {
-            cluster.nodes.forEach(Node::forgetElapsedTime);
-        }
-        if (downMs > UNVOUCHED_MS && isRestartFair() && !confirming) {
+    /** The operator has a right watch, and is needed only if some machine has lost its elapsed time. */
+    private void confirmIfStopped() {
+        long timeS = simulation.referee.decisions.timeS();
+        if (timeS > 0 && world.realMs() - timeS * 1000 > UNVOUCHED_MS && (confirming || !allCanVouch())) {
             confirming = true;
-            simulation.client.machine.every(2300, () -> true, this::confirmIfStopped);
+            simulation.client.command(new Command.ConfirmTime(Instant.ofEpochMilli(world.realMs())), outcome -> {});
         }
     }
 
-    /** The operator has a right watch. */
-    private void confirmIfStopped() {
-        if (world.realMs() - simulation.referee.decisions.timeS() * 1000 > UNVOUCHED_MS) {
-            simulation.client.command(new Command.ConfirmTime(Instant.ofEpochMilli(world.realMs())), outcome -> {});
-        }
+    private boolean allCanVouch() {
+        return cluster.nodes.stream().allMatch(Node::canVouchForTime);
     }
 
     void heal() {

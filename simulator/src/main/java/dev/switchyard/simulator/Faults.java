@@ -107,7 +107,7 @@ final class Faults {
         world.note("every machine " + (crashes ? "is down" : "is frozen") + " for " + spanMs + " ms");
         world.skip(spanMs);
         if (crashes && world.chance(0.5)) {
-            clocks.restartAllMachines(spanMs);
+            cluster.nodes.forEach(clocks::restartMachine);
         }
         if (crashes) {
             cluster.nodes.forEach(node -> node.machine.start(false));
