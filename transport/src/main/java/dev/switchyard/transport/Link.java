@@ -2,6 +2,7 @@ package dev.switchyard.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.InetAddress;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.transport.RpcException.Kind;
 import io.netty.bootstrap.Bootstrap;
@@ -44,6 +45,7 @@ final class Link {
     private final String address;
     private final String host;
     private final int port;
+private final HostLookup lookup;
     private final String token;
     private final @Nullable SslContext tls;
     private final AtomicLong unsentBytes = new AtomicLong();
@@ -69,7 +71,7 @@ final class Link {
         }
     }
 
-    Link(EventLoop loop, String address, String token, @Nullable SslContext tls) {
+    Link(EventLoop loop, String address, String token, @Nullable SslContext tls, HostLookup.Resolver resolver) {
         int colon = address.lastIndexOf(':');
         if (colon < 1 || !address.substring(colon + 1).matches("\\d{1,5}")) {
             throw new IllegalArgumentException("an address must be host:port");
@@ -79,7 +81,9 @@ final class Link {
         this.token = token;
         this.tls = tls;
         host = address.substring(0, colon).replace("[", "").replace("]", "");
-        port = Integer.parseInt(address.substring(colon + 1));
+        // For fault tests, which put a proxy for each pair of nodes on a loopback address of its own.
+lookup = new HostLookup(System.getProperty("switchyard.dialHost", host), resolver);
+port = Integer.parseInt(address.substring(colon + 1));
         if (port > 65_535) {
             throw new IllegalArgumentException("the port is out of range");
         }
@@ -154,6 +158,16 @@ final class Link {
         private int unusedS;
 
         void open() {
+            lookup.find().whenComplete((found, failure) -> loop.execute(() -> {
+                if (failure != null) {
+                    drop("cannot look up " + host + ": " + Futures.cause(failure));
+                } else if (Link.this.connection == this) {
+                    connect(found);
+                }
+            }));
+        }
+
+        private void connect(InetAddress found) {
             var connecting = new Bootstrap()
                     .group(loop)
                     .channel(NioSocketChannel.class)
@@ -171,8 +185,7 @@ final class Link {
                                     .addLast(Connection.this);
                         }
                     })
-                    // For fault tests, which put a proxy for each pair of nodes on a loopback address of its own.
-                    .connect(System.getProperty("switchyard.dialHost", host), port);
+                    .connect(found, port);
             channel = connecting.channel();
             connecting.addListener(done -> {
                 if (!done.isSuccess()) {

@@ -1,5 +1,6 @@
 package dev.switchyard.transport;
 
+import java.net.InetAddress;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.transport.RpcException.Kind;
 import io.netty.channel.EventLoopGroup;
@@ -28,7 +29,7 @@ public final class RpcClient implements Rpc {
     @Override
     public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
         try {
-            Link link = links.computeIfAbsent(address, key -> new Link(loops.next(), key, token, tls));
+            Link link = links.computeIfAbsent(address, key -> new Link(loops.next(), key, token, tls, InetAddress::getByName));
             if (closed) {
                 link.close();
             }
