@@ -1,5 +1,11 @@
 package dev.switchyard.cli.operate;
 
+import dev.switchyard.cli.Text;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.RestoreProgress;
@@ -24,7 +30,10 @@ import picocli.CommandLine.Parameters;
             "Run again, it goes on where it stopped."
         })
 public final class RestoreCommand extends ClusterCommand {
-    @Parameters(paramLabel = "FILE", description = "A file that `backup` made.")
+    /** More than the log times of two sound clusters differ by. */
+private static final Duration JUMP = Duration.ofMinutes(1);
+
+@Parameters(paramLabel = "FILE", description = "A file that `backup` made.")
     private Path file = Path.of("");
 
     @Option(names = "--check", description = "Only read the file and check it. This needs no cluster.")
@@ -35,34 +44,52 @@ public final class RestoreCommand extends ClusterCommand {
             description = "The old cluster accepted no event that the backup lacks, so no window is incomplete.")
     private boolean nothingLost;
 
-    private record Result(
+    private boolean clocksJumped;
+
+private record Result(
             String clusterId,
             Instant takenAt,
             long windows,
             String sha256,
-            @Nullable Instant completeFrom) {}
+            @Nullable Instant completeFrom, List<String> leftOut) {}
 
     @Override
     public Integer call() throws IOException {
-        BackupFile backup = BackupFile.check(file, record -> {});
+        List<Window> windows = new ArrayList<>();
+        BackupFile backup = BackupFile.check(file, record -> {
+            if (record instanceof BackupRecord.Sealed sealed) {
+                windows.add(sealed.header().window());
+            }
+        });
         String content = backup.windows() + " sealed windows as of " + backup.takenAt();
         if (checkOnly) {
-            return out.result(result(backup, null), file + " is whole: " + content + ".");
+            return out.result(result(backup, null, List.of()), file + " is whole: " + content + ".");
         }
-        long completeFromS = upload(backup).completeFromS();
+        clocksJumped = backup.takenAt().isAfter(cluster.api().status().logTime().plus(JUMP));
+long completeFromS = upload(backup).completeFromS();
         if (completeFromS == Long.MIN_VALUE) {
-            return out.result(result(backup, null), "Restored " + content + ".");
+            return out.result(result(backup, null, List.of()), "Restored " + content + ".");
         }
         Instant completeFrom = Instant.ofEpochSecond(completeFromS);
-        return out.result(
-                result(backup, completeFrom),
-                "Restored " + content + ".\nOther windows that start before " + completeFrom
+        List<String> leftOut = leftOut(windows, backup.start().settings(), completeFromS);
+        return out.result( result(backup, completeFrom, leftOut), "Restored " + content + (leftOut.isEmpty() ? "" : ", but for " + leftOut.size()) + ".\nOther windows that start before " + completeFrom
                         + " may lack events that were lost with the old cluster.\nThey answer 410; add ?incomplete=true to read what this cluster has for them.");
     }
 
-    private static Result result(BackupFile backup, @Nullable Instant completeFrom) {
+    /** The windows that a jump had sealed, and for which this cluster still takes events. */
+    private List<String> leftOut(List<Window> windows, Settings settings, long completeFromS) {
+        long foundedS = completeFromS - settings.maxFutureS() - 1;
+        List<Window> early = windows.stream().filter(window -> settings.sealsAtS(window) > foundedS).toList();
+        early.stream().mapToLong(settings::sealsAtS).max().ifPresent(lastS -> out.note(
+                "The old cluster's clocks had jumped, and sealed " + Text.count(early.size(), "window")
+                + " with rows too soon, from " + early.stream().min(Comparator.comparingLong(Window::startS)).orElseThrow()
+                + " on. They are LEFT OUT here. Keep the file: a cluster that is founded after " + Instant.ofEpochSecond(lastS) + " restores them too."));
+        return early.stream().map(Window::toString).toList();
+    }
+
+    private static Result result(BackupFile backup, @Nullable Instant completeFrom, List<String> leftOut) {
         return new Result(
-                backup.start().clusterId(), backup.takenAt(), backup.windows(), backup.sha256(), completeFrom);
+                backup.start().clusterId(), backup.takenAt(), backup.windows(), backup.sha256(), completeFrom, leftOut);
     }
 
     /** The last byte ends the restore and lets windows expire, so retention is set before it. */
@@ -86,7 +113,7 @@ public final class RestoreCommand extends ClusterCommand {
     }
 
     private RestoreProgress offer(ClusterApi api, BackupFile backup, long offset, byte[] slice) {
-        String path = "/v1/restore?backup=" + backup.sha256() + "&offset=" + offset + "&nothing_lost=" + nothingLost;
+        String path = "/v1/restore?backup=" + backup.sha256() + "&offset=" + offset + "&nothing_lost=" + nothingLost + "&clocks_jumped=" + clocksJumped;
         return api.postRepeatable(path, slice, RestoreProgress.class);
     }
 

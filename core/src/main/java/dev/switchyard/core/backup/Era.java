@@ -40,6 +40,11 @@ public record Era(
         return new Era(timeS, routing, committedS, completeFromS, cluster);
     }
 
+    /** Without whatever it had sealed after that time. */
+    public Era until(long latestS) {
+        return new Era(Math.min(timeS, latestS), routing, committedS, completeFromS, clusterId);
+    }
+
     public boolean hadSealed(Window window, Settings settings) {
         long sealsAtS = settings.sealsAtS(window);
         return sealsAtS <= timeS

@@ -9,15 +9,20 @@ import dev.switchyard.protocol.Encoder;
  *
  * @param backup names the file, so that slices of two files never mix
  * @param nothingLost the operator's word that the old cluster accepted no event that the backup lacks
+ * @param clocksJumped whether the old cluster's log time had jumped into the future
  */
-public record RestoreSlice(String backup, long offset, boolean nothingLost, Bytes bytes) {
+public record RestoreSlice(String backup, long offset, boolean nothingLost, boolean clocksJumped, Bytes bytes) {
     public static final int MAX_BYTES = 1024 * 1024;
 
-    public Encoder write(Encoder out) {
-        return out.putString(backup).putVarint(offset).putBoolean(nothingLost).putBytes(bytes);
+    private static final int NOTHING_LOST = 1;
+private static final int CLOCKS_JUMPED = 2;
+
+public Encoder write(Encoder out) {
+        return out.putString(backup).putVarint(offset).putByte((nothingLost ? NOTHING_LOST : 0) | (clocksJumped ? CLOCKS_JUMPED : 0)).putBytes(bytes);
     }
 
     public static RestoreSlice read(Decoder in) {
-        return new RestoreSlice(in.getString(), in.getVarint(), in.getBoolean(), in.getBytes());
+        String backup = in.getString(); long offset = in.getVarint(); int flags = in.getByte();
+return new RestoreSlice(backup, offset, (flags & NOTHING_LOST) != 0, (flags & CLOCKS_JUMPED) != 0, in.getBytes());
     }
 }

@@ -62,6 +62,7 @@ final class Restoration {
         }
         List<Era> eras = new ArrayList<>(start.history().eras());
         eras.set(eras.size() - 1, start.history().newest().of(start.clusterId()));
+eras.replaceAll(era -> era.until(progress.firstTickS()));
         return eras;
     }
 
@@ -106,7 +107,7 @@ final class Restoration {
         }
         if (slice.backup().equals(backup) && slice.offset() == parser.offset() && !parser.hasEnded()) {
             try {
-                parser.feed(slice.bytes(), record -> store(record, archive));
+                parser.feed(slice.bytes(), record -> store(record, slice.clocksJumped(), archive));
             } catch (MalformedException e) {
                 refusal = e.getMessage();
             }
@@ -127,19 +128,22 @@ final class Restoration {
                 : null;
     }
 
-    private void store(BackupRecord record, Archive archive) {
+    /** Of a backup from after a jump of the clocks, only what real time had sealed by this cluster's founding is taken. */
+private void store(BackupRecord record, boolean clocksJumped, Archive archive) {
         if (record instanceof Start start) {
-            check(start);
-        } else if (record instanceof Sealed sealed) {
+            check(start, clocksJumped);
+        } else if (record instanceof Sealed sealed && settings.sealsAtS(sealed.header().window()) <= progress.firstTickS()) {
             SortedMap<Integer, Bytes> own = sealed.byBucket();
             own.keySet().removeIf(bucket -> !progress.holds(bucket));
             archive.put(sealed.header(), own);
         } else if (record instanceof End end) {
-            end.keptFromS().forEach((sizeS, startS) -> archive.dropBefore(new Window(sizeS, startS)));
-        }
+            end.keptFromS().forEach((sizeS, startS) -> archive.dropBefore(new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS))))); } }
+
+    private long firstUnsealedS(long sizeS) {
+        return Window.containing(sizeS, progress.firstTickS() - Math.max(settings.latenessS(), settings.graceS())).startS();
     }
 
-    private void check(Start start) {
+    private void check(Start start, boolean clocksJumped) {
         String needed = windowOptions(start.settings());
         if (!needed.equals(windowOptions(settings))) {
             throw new MalformedException("the backup needs a cluster founded with " + needed + ", and this one has "
@@ -147,11 +151,14 @@ final class Restoration {
         }
         History history = start.history();
         // Else this cluster could have accepted an event for a window that the backup holds as sealed.
-        if (history.eras().stream().anyMatch(era -> era.timeS() > progress.firstTickS())
+        if ((!clocksJumped && history.eras().stream().anyMatch(era -> era.timeS() > progress.firstTickS()))
                 || Math.max(history.position(), start.adjustedThrough()) >= leastPosition()) {
             throw new MalformedException("the backup was taken at "
                     + Instant.ofEpochSecond(history.newest().timeS())
                     + ", after this cluster was founded; found a new one");
+        }
+        if (nothingLost && clocksJumped) {
+            throw new MalformedException("--nothing-lost cannot be true: the old cluster's clocks had jumped, and it sealed windows too soon");
         }
         if (nothingLost && history.unsealed() > 0) {
             throw new MalformedException("--nothing-lost cannot be true: " + history.unsealed()

@@ -37,7 +37,7 @@ public final class BackupRoutes {
                 Route.get("/v1/backup/windows", Access.READ_ALL, request -> page(request, ledger::frames))
                         .withQuery("after", "through"),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
-                        .withQuery("backup", "offset", "nothing_lost")
+                        .withQuery("backup", "offset", "nothing_lost", "clocks_jumped")
                         .withBody(RestoreSlice.MAX_BYTES, 4L * RestoreSlice.MAX_BYTES));
     }
 
@@ -64,7 +64,7 @@ public final class BackupRoutes {
             throw Problem.badRequest("'backup' must be the file's SHA-256, in lower-case hex");
         }
         RestoreSlice slice = new RestoreSlice(
-                backup, request.number("offset", 0, Long.MAX_VALUE, 0), request.flag("nothing_lost"), request.body());
+                backup, request.number("offset", 0, Long.MAX_VALUE, 0), request.flag("nothing_lost"), request.flag("clocks_jumped"), request.body());
         return ledger.restore(slice).thenApply(progress -> {
             if (progress.refusal() != null) {
                 throw new Problem(409, progress.refusal());

@@ -50,7 +50,9 @@ class RestoreTest {
 
     private final List<RocksSealedStore> stores = new ArrayList<>();
 
-    @AfterEach
+    private boolean clocksJumped;
+
+@AfterEach
     void closeStores() {
         stores.forEach(RocksSealedStore::close);
     }
@@ -143,6 +145,31 @@ class RestoreTest {
         assertThat(fresh.offer("b", backup, 0, backup.length, false).refusal()).contains("another backup");
     }
 
+    @Test
+    void aBackupFromAfterAJumpRestoresThePastAndLeavesTheFutureOpen() throws IOException {
+        Ledger old = withSealedHour();
+        Window sealedTooSoon = new Window(60, HOUR_S + 4560);
+        old.count(sealedTooSoon);
+        old.runUntil(HOUR_S + 365 * 86_400);
+        Ledger fresh = new Ledger(SETTINGS, true, "v9", HOUR_S + 4800);
+        clocksJumped = true;
+        assertThat(fresh.restore(old.backup(), true).refusal()).contains("--nothing-lost cannot be true");
+        assertThat(fresh.restore(old.backup(), false).done()).isTrue();
+        fresh.restart();
+        assertThat(fresh.read(HOUR).totals()).hasSize(20).isEqualTo(old.read(HOUR).totals());
+        Window future = new Window(60, HOUR_S + 6000);
+        assertThat(fresh.read(future).header()).as("pending").isNull();
+        fresh.count(future);
+        fresh.runUntil(HOUR_S + 9000);
+        assertThat(fresh.read(future).totals()).hasSize(20).extracting(Total::owner).containsOnly("v9");
+        assertThat(fresh.read(sealedTooSoon).origin()).isEqualTo(Origin.INCOMPLETE);
+
+        clocksJumped = false;
+        Ledger third = new Ledger(SETTINGS, true, "v1", HOUR_S + 9100);
+        assertThat(third.restore(fresh.backup(), false).done()).isTrue();
+        assertThat(third.read(future).totals()).isEqualTo(fresh.read(future).totals());
+    }
+
     private Ledger withSealedHour() throws IOException {
         Ledger ledger = new Ledger(SETTINGS, false, "v1", HOUR_S);
         ledger.count(MINUTE);
@@ -225,7 +252,7 @@ class RestoreTest {
         }
 
         RestoreProgress offer(String name, byte[] backup, int from, int to, boolean nothingLost) {
-            RestoreSlice slice = new RestoreSlice(name, from, nothingLost, new Bytes(backup, from, to - from));
+            RestoreSlice slice = new RestoreSlice(name, from, nothingLost, clocksJumped, new Bytes(backup, from, to - from));
             state.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), slice).encode());
             return state.reads().restoreProgress();
         }
