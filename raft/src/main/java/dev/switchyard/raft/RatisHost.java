@@ -5,6 +5,7 @@ import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import dev.switchyard.transport.RpcRegistry;
+import dev.switchyard.transport.TaskLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,10 +57,8 @@ public final class RatisHost implements ReplicaHost {
 
     private final ExecutorService openers = Executors.newFixedThreadPool(
             Math.max(4, Runtime.getRuntime().availableProcessors()), new DefaultThreadFactory("raft-opener", true));
-    private final ScheduledExecutorService ticker =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("raft-ticker", true));
-    private final ScheduledExecutorService scrubber =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("raft-scrubber", true));
+    private final ScheduledExecutorService ticker = new TaskLoop("raft-ticker");
+    private final ScheduledExecutorService scrubber = new TaskLoop("raft-scrubber");
     private final Map<GroupId, RatisReplica> replicas = new ConcurrentHashMap<>();
     private final Map<GroupId, Replica> handles = new ConcurrentHashMap<>();
     private final Map<GroupId, Report> tombstones = new ConcurrentHashMap<>();

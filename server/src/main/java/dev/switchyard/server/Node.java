@@ -30,6 +30,7 @@ import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.MemoryBudget;
+import dev.switchyard.server.runtime.NativeLibraries;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
@@ -38,6 +39,7 @@ import dev.switchyard.transport.NodeTls;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
 import dev.switchyard.transport.RpcServer;
+import dev.switchyard.transport.TaskLoop;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -78,6 +80,7 @@ public final class Node implements AutoCloseable {
 
     private void wire(NodeConfig config) throws IOException {
         lock(config.data());
+        NativeLibraries.load(config.data(), config.tlsFolder() != null);
         Settings settings = config.charter().settings();
         Clock wall = Clock.offset(Clock.systemUTC(), config.clockOffset());
         MemoryBudget budget = MemoryBudget.ofHeap();
@@ -134,6 +137,10 @@ public final class Node implements AutoCloseable {
 
         NodeMetrics metrics = new NodeMetrics();
         metrics.watch(budget);
+        metrics.gauge(
+                "switchyard_task_failures",
+                "Tasks that have thrown since this node started. Each is a bug, and is in its log.",
+                TaskLoop::failures);
         addGauges(metrics, disk, memory, partitions);
         if (tls != null) {
             watcher.every(1000, tls::refresh);

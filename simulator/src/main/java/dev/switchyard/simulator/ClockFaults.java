@@ -34,7 +34,7 @@ final class ClockFaults {
         cluster = simulation.cluster;
         badClock = world.oneOf(cluster.control).machine;
         unwitnessedJumps = world.chance(0.5);
-simulation.client.machine.every(2300, () -> true, this::confirmIfStopped);
+        simulation.client.machine.every(2300, () -> true, this::confirmIfStopped);
     }
 
     void stepOne() {
@@ -50,7 +50,9 @@ simulation.client.machine.every(2300, () -> true, this::confirmIfStopped);
             jumpMs = 0;
         } else if (!confirming && allCanVouch()) {
             jumpMs = world.oneOf(List.of(-YEAR_MS, -50_000L, 50_000L, 7_200_000L, YEAR_MS));
-        } else if (unwitnessedJumps && simulation.referee.decisions.timeS() > 0) {
+        } else if (unwitnessedJumps
+                && cluster.control.stream()
+                        .allMatch(replica -> replica.state().timeline().timeS() > 0)) {
             jumpMs = YEAR_MS;
         }
         world.note("all clocks are off by " + jumpMs + " ms");

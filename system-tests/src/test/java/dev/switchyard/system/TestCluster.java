@@ -10,6 +10,7 @@ import dev.switchyard.cli.local.Poll;
 import dev.switchyard.cli.local.Ports;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.core.control.FirstJob;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Retention;
 import dev.switchyard.core.control.Status;
@@ -21,9 +22,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -76,7 +79,8 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
 
     public static TestCluster awaitingRestore(Settings settings) {
         return new TestCluster(
-                3, port -> new ClusterSpec(3, port, settings, Retention.defaults(settings), false, true));
+                3,
+                port -> new ClusterSpec(3, port, settings, Retention.defaults(settings), false, true, FirstJob.STOCK));
     }
 
     /** Adds JVM options for the nodes. Call it before they start. */
@@ -104,6 +108,13 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
         local = LocalCluster.open(dir).withJavaOptions(javaOptions);
         Runtime.getRuntime().addShutdownHook(cleanup);
         try {
+            if (local.founded()) {
+                // No machine can vouch for how long the archive has lain.
+                local.startAll(0, Map.of());
+                await(
+                        "the time is confirmed",
+                        () -> run("confirm-time", Instant.now()).exitCode() == 0);
+            }
             local.up(specAtPort.apply(Ports.freeRange((nodes + SPARE_NODES) * Member.PORTS)));
         } catch (RuntimeException e) {
             printLogs();

@@ -29,7 +29,8 @@ class UpAndDownTest {
     @Test
     void upOnARunningClusterKeepsItsProcessesAndSettings() throws IOException {
         JsonNode before = description();
-        assertThat(CLUSTER.run("up", "--windows", "1m").exits(0).stderr()).contains("keeps its stored settings");
+        CLUSTER.run("up", "--windows", "2s,10s").exits(0);
+        assertThat(CLUSTER.run("up", "--windows", "1m").exits(1).stderr()).contains("keeps its stored settings");
         assertThat(description()).isEqualTo(before);
         assertThat(CLUSTER.status().settings()).isEqualTo(TestCluster.SMALL);
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(descriptionFile())))

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * runs on a thread of its own and never on one that carries other connections.
  */
 final class HostLookup {
-    private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("host-lookup", true));
+    private static final Executor THREADS =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("host-lookup", true));
     /** After this, the last address is tried, so that a host that is up stays in reach while its name server is down. */
     private static final long FALLBACK_MS = 250;
 

@@ -2,7 +2,6 @@ package dev.switchyard.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.InetAddress;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.transport.RpcException.Kind;
 import io.netty.bootstrap.Bootstrap;
@@ -18,6 +17,7 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +45,7 @@ final class Link {
     private final String address;
     private final String host;
     private final int port;
-private final HostLookup lookup;
+    private final HostLookup lookup;
     private final String token;
     private final @Nullable SslContext tls;
     private final AtomicLong unsentBytes = new AtomicLong();
@@ -82,8 +82,8 @@ private final HostLookup lookup;
         this.tls = tls;
         host = address.substring(0, colon).replace("[", "").replace("]", "");
         // For fault tests, which put a proxy for each pair of nodes on a loopback address of its own.
-lookup = new HostLookup(System.getProperty("switchyard.dialHost", host), resolver);
-port = Integer.parseInt(address.substring(colon + 1));
+        lookup = new HostLookup(System.getProperty("switchyard.dialHost", host), resolver);
+        port = Integer.parseInt(address.substring(colon + 1));
         if (port > 65_535) {
             throw new IllegalArgumentException("the port is out of range");
         }
@@ -158,13 +158,14 @@ port = Integer.parseInt(address.substring(colon + 1));
         private int unusedS;
 
         void open() {
-            lookup.find().whenComplete((found, failure) -> loop.execute(() -> {
-                if (failure != null) {
-                    drop("cannot look up " + host + ": " + Futures.cause(failure));
-                } else if (Link.this.connection == this) {
-                    connect(found);
-                }
-            }));
+            lookup.find()
+                    .whenComplete((found, failure) -> loop.execute(() -> {
+                        if (failure != null) {
+                            drop("cannot look up " + host + ": " + Futures.cause(failure));
+                        } else if (Link.this.connection == this) {
+                            connect(found);
+                        }
+                    }));
         }
 
         private void connect(InetAddress found) {

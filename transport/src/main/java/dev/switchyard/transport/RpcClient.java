@@ -1,10 +1,10 @@
 package dev.switchyard.transport;
 
-import java.net.InetAddress;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.transport.RpcException.Kind;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +29,8 @@ public final class RpcClient implements Rpc {
     @Override
     public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
         try {
-            Link link = links.computeIfAbsent(address, key -> new Link(loops.next(), key, token, tls, InetAddress::getByName));
+            Link link = links.computeIfAbsent(
+                    address, key -> new Link(loops.next(), key, token, tls, InetAddress::getByName));
             if (closed) {
                 link.close();
             }

@@ -4,6 +4,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.setup.Founding;
 import dev.switchyard.cli.setup.Members;
 import dev.switchyard.cli.setup.SettingsOptions;
+import dev.switchyard.core.control.FirstJob;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Retention;
 import dev.switchyard.protocol.Settings;
@@ -12,7 +13,13 @@ import java.util.stream.IntStream;
 
 /** What a local cluster is founded with. */
 public record ClusterSpec(
-        int nodes, int port, Settings settings, Retention retention, boolean tls, boolean awaitsRestore) {
+        int nodes,
+        int port,
+        Settings settings,
+        Retention retention,
+        boolean tls,
+        boolean awaitsRestore,
+        FirstJob firstJob) {
     private static final int MAX_NODES = 200;
 
     public ClusterSpec {
@@ -20,7 +27,7 @@ public record ClusterSpec(
     }
 
     public ClusterSpec(int nodes, int port, Settings settings, Retention retention, boolean tls) {
-        this(nodes, port, settings, retention, tls, false);
+        this(nodes, port, settings, retention, tls, false, FirstJob.STOCK);
     }
 
     /** Without TLS, and with the default retention. */

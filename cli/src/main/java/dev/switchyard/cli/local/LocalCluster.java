@@ -10,6 +10,7 @@ import dev.switchyard.cli.setup.PrivateFiles;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -93,12 +94,12 @@ public final class LocalCluster {
             processes.stop(processes.running().values(), false);
             NodeStarter.awaitPorts(members);
             folder.beginFounding(members);
-            Founding founding =
-                    Founding.of(members, spec.settings(), spec.retention(), spec.tls(), spec.awaitsRestore());
+            Founding founding = Founding.of(
+                    members, spec.settings(), spec.retention(), spec.tls(), spec.awaitsRestore(), spec.firstJob());
             PrivateFiles.writeJson(folder.charterFile(), founding.charter());
             try {
                 Map<String, Long> pids = starter.launch(members, members, true, clockOffsets);
-                readiness(members, founding.token()).await(limit);
+                requireRunningJob(readiness(members, founding.token()).await(limit));
                 folder.describe(founding.token(), spec.tls(), members, pids);
             } finally {
                 if (!founded()) {
@@ -106,6 +107,16 @@ public final class LocalCluster {
                 }
             }
         });
+    }
+
+    private static void requireRunningJob(Status status) {
+        status.nodes().stream()
+                .flatMap(node -> node.idleVersions().stream())
+                .findAny()
+                .ifPresent(idle -> {
+                    throw Failure.refused(
+                            "no cluster was founded, since " + idle.version() + " cannot run: " + idle.cause());
+                });
     }
 
     /** Starts every node that is not running, and new ones until there are at least so many. Does not wait. */
@@ -165,8 +176,8 @@ public final class LocalCluster {
         awaitReady(READY_LIMIT);
     }
 
-    public void awaitReady(Duration limit) {
-        readiness(members(), description().token()).await(limit);
+    public Status awaitReady(Duration limit) {
+        return readiness(members(), description().token()).await(limit);
     }
 
     private Readiness readiness(List<Member> members, String token) {

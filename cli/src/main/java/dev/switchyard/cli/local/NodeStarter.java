@@ -54,7 +54,7 @@ final class NodeStarter {
 
     private Path certify(Member node) throws IOException {
         Certificates certificates = folder.certificates();
-        if (!certificates.has(node.name())) {
+        if (!certificates.has(node.name()) || certificates.isDue(node.name())) {
             certificates.issue(node.name(), List.of(node.host(), "localhost"), Certificates.NODE_LIFETIME);
         }
         return certificates.folderOf(node.name());

@@ -7,6 +7,8 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.client.internal.Loops;
+import dev.switchyard.core.control.ClockTrouble;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Status;
 import dev.switchyard.protocol.Durations;
@@ -16,12 +18,17 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Waits until every node of a local cluster serves and every replica has caught up, or says why not. */
 final class Readiness {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    /** Log time that has stood still for this long needs an operator. */
+    private static final long STOPPED_LIMIT_MS = 10_000;
+
     private static final int LOG_TAIL_BYTES = 4096;
     private static final int LOG_TAIL_LINES = 15;
 
@@ -29,6 +36,8 @@ final class Readiness {
     private final NodeProcesses processes;
     private final Map<String, ClusterApi> nodes = new LinkedHashMap<>();
     private String obstacle = "";
+    private @Nullable Status last;
+    private long stoppedSinceMs = Long.MAX_VALUE;
 
     Readiness(ClusterFolder folder, NodeProcesses processes, List<Member> members, Endpoints endpoints) {
         this.folder = folder;
@@ -39,11 +48,13 @@ final class Readiness {
         }
     }
 
-    void await(Duration limit) {
+    /** Returns the status, in which a job may still be unable to run: that takes a running cluster to mend. */
+    Status await(Duration limit) {
         if (!Poll.until(limit, this::ready)) {
             throw Failure.unknown("the cluster is not ready after " + Durations.format(limit.toSeconds()) + ": "
                     + obstacle + "\nThe nodes' logs are in " + folder.dir());
         }
+        return Objects.requireNonNull(last);
     }
 
     private boolean ready() {
@@ -58,12 +69,18 @@ final class Readiness {
                 .flatMap(Optional::stream)
                 .findFirst()
                 .orElse("");
+        stoppedSinceMs =
+                obstacle.contains(ClockTrouble.STOPPED) ? Math.min(stoppedSinceMs, Loops.nowMs()) : Long.MAX_VALUE;
+        if (Loops.nowMs() - stoppedSinceMs > STOPPED_LIMIT_MS) {
+            throw Failure.unknown("the nodes run, but take no events. " + obstacle);
+        }
         return obstacle.isEmpty();
     }
 
     private Optional<String> obstacle(ClusterApi node) {
         try {
-            Optional<String> obstacle = obstacle(node.get("/v1/status?partial=true", Status.class));
+            last = node.get("/v1/status?partial=true", Status.class);
+            Optional<String> obstacle = obstacle(last);
             if (obstacle.isEmpty()) {
                 node.get("/readyz", JsonNode.class);
             }
@@ -77,6 +94,12 @@ final class Readiness {
         if (!status.waiting().isEmpty()) {
             return Optional.of(status.waiting().get(0).advice());
         }
+        Optional<String> stopped = status.warnings().stream()
+                .filter(warning -> warning.startsWith(ClockTrouble.STOPPED))
+                .findAny();
+        if (stopped.isPresent()) {
+            return stopped;
+        }
         if (status.degraded() != null) {
             return Optional.of(status.degraded());
         }
@@ -85,6 +108,11 @@ final class Readiness {
         }
         if (status.nodes().stream().anyMatch(node -> !node.up() && nodes.containsKey(node.name()))) {
             return Optional.of("control has not heard from every node");
+        }
+        if (status.nodes().stream()
+                .flatMap(node -> node.idleVersions().stream())
+                .anyMatch(idle -> idle.cause() == null)) {
+            return Optional.of("a job's workers have not started");
         }
         return status.versions().stream().anyMatch(version -> version.state() == Status.VersionState.ACTIVE)
                 ? Optional.empty()

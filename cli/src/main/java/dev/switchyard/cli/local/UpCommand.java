@@ -4,13 +4,17 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Table;
+import dev.switchyard.cli.Text;
 import dev.switchyard.cli.local.ClusterFolder.NodeEntry;
 import dev.switchyard.cli.setup.ClockOffset;
+import dev.switchyard.cli.setup.FirstJobOptions;
 import dev.switchyard.cli.setup.Founding;
 import dev.switchyard.cli.setup.Members;
 import dev.switchyard.cli.setup.SettingsOptions;
 import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.Status;
 import dev.switchyard.protocol.Settings;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +48,9 @@ public final class UpCommand implements Subcommand {
     @Mixin
     private SettingsOptions options = new SettingsOptions();
 
+    @Mixin
+    private FirstJobOptions job = new FirstJobOptions();
+
     @Option(names = "--tls", description = "TLS on every port, with certificates made in DIR/certs.")
     private boolean tls;
 
@@ -65,7 +72,7 @@ public final class UpCommand implements Subcommand {
     private record Result(String dir, List<NodeEntry> processes) {}
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         Map<String, Duration> offsets = new HashMap<>();
         clockOffsets.forEach((name, offset) -> offsets.put(name, ClockOffset.parse(offset)));
         if (Files.exists(dir) && !Files.isDirectory(dir)) {
@@ -73,35 +80,46 @@ public final class UpCommand implements Subcommand {
         }
         LocalCluster cluster = LocalCluster.open(dir);
         if (cluster.founded() || only != null) {
-            noteWhatIsIgnored(cluster);
+            refuseOtherSettings(cluster);
         } else {
             Settings settings = options.settings(Math.max(0, Math.min(nodes, Settings.MAX_PARTITIONS / 2)));
             int first = Objects.requireNonNullElse(port, Members.DEFAULT_PORT);
             cluster.found(
-                    new ClusterSpec(nodes, first, settings, options.retention(settings), tls, options.awaitsRestore()),
+                    new ClusterSpec(
+                            nodes,
+                            first,
+                            settings,
+                            options.retention(settings),
+                            tls,
+                            options.awaitsRestore(),
+                            job.forFounding(options.awaitsRestore())),
                     offsets,
                     limit);
         }
+        String ending = "";
         if (only == null) {
             cluster.startAll(nodes, offsets);
-            cluster.awaitReady(limit);
+            ending = ending(cluster.awaitReady(limit));
         } else if (Set.of(only).containsAll(offsets.keySet())) {
             cluster.start(only, offsets.getOrDefault(only, Duration.ZERO));
         } else {
             throw Failure.wrongCall("with --only " + only + ", --clock-offset can name no other node");
         }
-        return report(cluster);
+        return report(cluster, ending);
     }
 
-    private void noteWhatIsIgnored(LocalCluster cluster) {
+    private void refuseOtherSettings(LocalCluster cluster) throws IOException {
         int first = cluster.members().get(0).port();
         boolean otherPort = !Objects.requireNonNullElse(port, first).equals(first);
         Charter charter = cluster.charter();
         if (otherPort
                 || (tls && !charter.tls())
                 || (options.awaitsRestore() && !charter.awaitsRestore())
+                || job.contradict(charter.firstJob())
                 || options.contradict(charter.settings())) {
-            out.note(dir + " already holds a cluster, which keeps its stored settings and ports.");
+            throw Failure.refused(
+                    dir
+                            + " already holds a cluster, which keeps its stored settings, ports and jobs. Leave those options out to start it, or give another --dir");
         }
         for (String name : clockOffsets.keySet()) {
             if (cluster.pid(name).isPresent()) {
@@ -110,14 +128,24 @@ public final class UpCommand implements Subcommand {
         }
     }
 
-    private int report(LocalCluster cluster) {
+    private String ending(Status status) {
+        status.warnings().forEach(warning -> out.note("WARNING: " + Text.line(warning)));
+        boolean computes =
+                status.nodes().stream().allMatch(node -> node.idleVersions().isEmpty());
+        return (computes
+                        ? "\nThe cluster is ready."
+                        : "\nThe cluster takes events, but a job does not run; see `switchyard status`.")
+                + " Its token is in " + dir.resolve("cluster.json") + ".";
+    }
+
+    private int report(LocalCluster cluster, String ending) {
         List<NodeEntry> entries = cluster.description().processes();
         Table table = new Table("NODE", "PID", "URL", "LOG");
         entries.stream()
                 .filter(entry -> only == null || only.equals(entry.name()))
                 .forEach(
                         entry -> table.row(entry.name(), entry.pid(), entry.url(), dir.resolve(entry.name() + ".log")));
-        String ready = "\nThe cluster is ready. Its token is in " + dir.resolve("cluster.json") + ".";
-        return out.result(new Result(cluster.dir().toString(), entries), table + (only == null ? ready : ""));
+
+        return out.result(new Result(cluster.dir().toString(), entries), table + ending);
     }
 }

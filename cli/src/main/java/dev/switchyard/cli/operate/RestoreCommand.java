@@ -1,21 +1,21 @@
 package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Text;
-import dev.switchyard.protocol.Settings;
-import dev.switchyard.protocol.Window;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.Command.SetRetention;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +31,9 @@ import picocli.CommandLine.Parameters;
         })
 public final class RestoreCommand extends ClusterCommand {
     /** More than the log times of two sound clusters differ by. */
-private static final Duration JUMP = Duration.ofMinutes(1);
+    private static final Duration JUMP = Duration.ofMinutes(1);
 
-@Parameters(paramLabel = "FILE", description = "A file that `backup` made.")
+    @Parameters(paramLabel = "FILE", description = "A file that `backup` made.")
     private Path file = Path.of("");
 
     @Option(names = "--check", description = "Only read the file and check it. This needs no cluster.")
@@ -46,12 +46,13 @@ private static final Duration JUMP = Duration.ofMinutes(1);
 
     private boolean clocksJumped;
 
-private record Result(
+    private record Result(
             String clusterId,
             Instant takenAt,
             long windows,
             String sha256,
-            @Nullable Instant completeFrom, List<String> leftOut) {}
+            @Nullable Instant completeFrom,
+            List<String> leftOut) {}
 
     @Override
     public Integer call() throws IOException {
@@ -66,24 +67,36 @@ private record Result(
             return out.result(result(backup, null, List.of()), file + " is whole: " + content + ".");
         }
         clocksJumped = backup.takenAt().isAfter(cluster.api().status().logTime().plus(JUMP));
-long completeFromS = upload(backup).completeFromS();
+        long completeFromS = upload(backup).completeFromS();
         if (completeFromS == Long.MIN_VALUE) {
             return out.result(result(backup, null, List.of()), "Restored " + content + ".");
         }
         Instant completeFrom = Instant.ofEpochSecond(completeFromS);
         List<String> leftOut = leftOut(windows, backup.start().settings(), completeFromS);
-        return out.result( result(backup, completeFrom, leftOut), "Restored " + content + (leftOut.isEmpty() ? "" : ", but for " + leftOut.size()) + ".\nOther windows that start before " + completeFrom
+        return out.result(
+                result(backup, completeFrom, leftOut),
+                "Restored " + content + (leftOut.isEmpty() ? "" : ", but for " + leftOut.size())
+                        + ".\nOther windows that start before " + completeFrom
                         + " may lack events that were lost with the old cluster.\nThey answer 410; add ?incomplete=true to read what this cluster has for them.");
     }
 
     /** The windows that a jump had sealed, and for which this cluster still takes events. */
     private List<String> leftOut(List<Window> windows, Settings settings, long completeFromS) {
         long foundedS = completeFromS - settings.maxFutureS() - 1;
-        List<Window> early = windows.stream().filter(window -> settings.sealsAtS(window) > foundedS).toList();
-        early.stream().mapToLong(settings::sealsAtS).max().ifPresent(lastS -> out.note(
-                "The old cluster's clocks had jumped, and sealed " + Text.count(early.size(), "window")
-                + " with rows too soon, from " + early.stream().min(Comparator.comparingLong(Window::startS)).orElseThrow()
-                + " on. They are LEFT OUT here. Keep the file: a cluster that is founded after " + Instant.ofEpochSecond(lastS) + " restores them too."));
+        List<Window> early = windows.stream()
+                .filter(window -> settings.sealsAtS(window) > foundedS)
+                .toList();
+        early.stream()
+                .mapToLong(settings::sealsAtS)
+                .max()
+                .ifPresent(lastS ->
+                        out.note("The old cluster's clocks had jumped, and sealed " + Text.count(early.size(), "window")
+                                + " with rows too soon, from "
+                                + early.stream()
+                                        .min(Comparator.comparingLong(Window::startS))
+                                        .orElseThrow()
+                                + " on. They are LEFT OUT here. Keep the file: a cluster that is founded after "
+                                + Instant.ofEpochSecond(lastS) + " restores them too."));
         return early.stream().map(Window::toString).toList();
     }
 
@@ -113,7 +126,8 @@ long completeFromS = upload(backup).completeFromS();
     }
 
     private RestoreProgress offer(ClusterApi api, BackupFile backup, long offset, byte[] slice) {
-        String path = "/v1/restore?backup=" + backup.sha256() + "&offset=" + offset + "&nothing_lost=" + nothingLost + "&clocks_jumped=" + clocksJumped;
+        String path = "/v1/restore?backup=" + backup.sha256() + "&offset=" + offset + "&nothing_lost=" + nothingLost
+                + "&clocks_jumped=" + clocksJumped;
         return api.postRepeatable(path, slice, RestoreProgress.class);
     }
 

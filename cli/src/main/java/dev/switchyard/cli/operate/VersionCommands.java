@@ -1,6 +1,7 @@
 package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.setup.BuildOptions;
 import dev.switchyard.core.control.Command.Deploy;
 import dev.switchyard.core.control.Command.Patch;
 import dev.switchyard.core.control.Command.Retire;
@@ -33,7 +34,7 @@ public final class VersionCommands {
         @Override
         public Integer call() throws IOException {
             Operator operator = connect();
-            return print(operator.execute(new Deploy(version, build.upload(operator), build.settings())));
+            return print(operator.execute(new Deploy(version, upload(build, operator), build.settings())));
         }
     }
 
@@ -59,7 +60,7 @@ public final class VersionCommands {
                 throw Failure.wrongCall("give either --like OTHER_VERSION, or --jar and --set as needed");
             }
             Operator operator = connect();
-            return print(operator.execute(new Patch(version, build.upload(operator), build.settings(), like)));
+            return print(operator.execute(new Patch(version, upload(build, operator), build.settings(), like)));
         }
     }
 
@@ -90,5 +91,11 @@ public final class VersionCommands {
         public Integer call() {
             return execute(new Rollback());
         }
+    }
+
+    /** Stores the jar in the cluster and returns its hash; null if no jar was given. */
+    private static @Nullable String upload(BuildOptions build, Operator operator) throws IOException {
+        byte[] jar = build.jar();
+        return jar == null ? null : operator.upload(jar);
     }
 }

@@ -1,6 +1,7 @@
 package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.core.control.CertificateWarning;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -72,6 +73,14 @@ public final class Certificates {
 
     public boolean has(String node) {
         return Files.exists(folderOf(node).resolve(NODE));
+    }
+
+    /** Whether the node's certificate has ended, or ends so soon that {@code status} warns of it. */
+    public boolean isDue(String node) throws IOException {
+        Instant ends = read(folderOf(node).resolve(NODE), X509CertificateHolder.class)
+                .getNotAfter()
+                .toInstant();
+        return ends.isBefore(Instant.now().plus(CertificateWarning.NOTICE));
     }
 
     /** Makes or replaces a node's key and certificate, and first the authority if there is none. */

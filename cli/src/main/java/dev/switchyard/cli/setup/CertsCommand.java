@@ -80,7 +80,8 @@ public final class CertsCommand implements Subcommand {
         }
         return out.result(
                 new Result(certificates.caFile().toAbsolutePath().toString(), issued),
-                table + "\nCopy each node's folder to its machine, and give clients " + certificates.caFile()
+                table + "\nCopy each node's folder to its machine, where a running node takes it up, and give clients "
+                        + certificates.caFile()
                         + ".\nKeep ca.key off the nodes: it is needed only to add a node or renew a certificate.");
     }
 }

@@ -1,7 +1,12 @@
 package dev.switchyard.cli.setup;
 
+import dev.switchyard.cli.Failure;
 import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.CommandCheck;
+import dev.switchyard.core.control.FirstJob;
 import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Retention;
 import dev.switchyard.core.control.Tokens;
 import dev.switchyard.protocol.Settings;
@@ -16,10 +21,20 @@ public record Founding(Charter charter, String token) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public static Founding of(
-            List<Member> founders, Settings settings, Retention retention, boolean tls, boolean awaitsRestore) {
+            List<Member> founders,
+            Settings settings,
+            Retention retention,
+            boolean tls,
+            boolean awaitsRestore,
+            FirstJob firstJob) {
+        Outcome invalid =
+                CommandCheck.invalid(new Command.Deploy("v1", firstJob.jarSha256(), firstJob.settings()), settings);
+        if (invalid != null) {
+            throw Failure.wrongCall(invalid.message());
+        }
         String token = newToken();
         Charter charter = new Charter(
-                Charter.formatFor(settings),
+                Charter.formatFor(settings, firstJob),
                 UUID.randomUUID().toString(),
                 secret(),
                 RANDOM.nextLong(),
@@ -29,7 +44,8 @@ public record Founding(Charter charter, String token) {
                 retention,
                 tls,
                 founders,
-                awaitsRestore);
+                awaitsRestore,
+                firstJob);
         return new Founding(charter, token);
     }
 

@@ -39,6 +39,9 @@ public final class InitCommand implements Subcommand {
     private SettingsOptions options = new SettingsOptions();
 
     @Mixin
+    private FirstJobOptions job = new FirstJobOptions();
+
+    @Mixin
     private Output out = new Output();
 
     private record Result(String charter, String clusterId, boolean tls, String token) {}
@@ -56,8 +59,13 @@ public final class InitCommand implements Subcommand {
         }
         boolean secure =
                 tls != null ? tls : !founders.stream().map(Member::host).allMatch(Members::isLoopback);
-        Founding founding =
-                Founding.of(founders, settings, options.retention(settings), secure, options.awaitsRestore());
+        Founding founding = Founding.of(
+                founders,
+                settings,
+                options.retention(settings),
+                secure,
+                options.awaitsRestore(),
+                job.forFounding(options.awaitsRestore()));
         PrivateFiles.writeJson(file, founding.charter());
         return out.result(
                 new Result(file.toAbsolutePath().toString(), founding.charter().clusterId(), secure, founding.token()),

@@ -165,15 +165,13 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
         Bytes request = IngestProtocol.start().putFixed(watch.digest).bytes();
         rpc.call(watch.node, IngestProtocol.WATCH, WATCH_TIMEOUT, request)
                 .thenAcceptAsync(reply -> heard(watch, reply), loop)
-                .whenCompleteAsync(
-                        (unused, failure) -> {
-                            if (failure == null) {
-                                poll(watch);
-                            } else {
-                                lost(watch, failure);
-                            }
-                        },
-                        loop);
+                .whenComplete((unused, failure) -> loop.execute(() -> {
+                    if (failure == null) {
+                        poll(watch);
+                    } else {
+                        lost(watch, failure);
+                    }
+                }));
     }
 
     private void heard(Watch watch, Bytes reply) {

@@ -135,13 +135,19 @@ public final class Router implements AutoCloseable {
             return;
         }
         long gapMicros = 0;
-        for (Map.Entry<String, List<Flight>> node : departures().entrySet()) {
-            sendAll(node.getKey(), node.getValue());
-            gapMicros += GAP_PER_REQUEST_MICROS
-                    + GAP_PER_RUN_MICROS * node.getValue().size();
+        try {
+            for (Map.Entry<String, List<Flight>> node : departures().entrySet()) {
+                sendAll(node.getKey(), node.getValue());
+                gapMicros += GAP_PER_REQUEST_MICROS
+                        + GAP_PER_RUN_MICROS * node.getValue().size();
+            }
+        } catch (RuntimeException bug) {
+            routes.forEach(Route::close); // Whatever they hold is answered unknown, and nobody waits for ever.
+            throw bug;
+        } finally {
+            loop.schedule(
+                    this::round, Math.max(MIN_GAP_MICROS, Math.min(MAX_GAP_MICROS, gapMicros)), TimeUnit.MICROSECONDS);
         }
-        loop.schedule(
-                this::round, Math.max(MIN_GAP_MICROS, Math.min(MAX_GAP_MICROS, gapMicros)), TimeUnit.MICROSECONDS);
     }
 
     private Map<String, List<Flight>> departures() {
@@ -183,7 +189,7 @@ public final class Router implements AutoCloseable {
         }
         for (int run = 0; run < flights.size(); run++) {
             Flight flight = flights.get(run);
-            answers.get(run).whenCompleteAsync((verdicts, failure) -> land(flight, verdicts, failure), loop);
+            answers.get(run).whenComplete((verdicts, failure) -> loop.execute(() -> land(flight, verdicts, failure)));
         }
     }
 

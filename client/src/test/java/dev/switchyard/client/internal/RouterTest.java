@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +50,25 @@ class RouterTest {
         try (Router router = new Router(1, 1, group -> null, (address, runs) -> List.of(), policy)) {
             assertThat(router.submit(EVENT, 1, Map.of()).join().get(0))
                     .isEqualTo(new SendResult(Verdict.UNKNOWN, null, false, Setback.NO_LEADER.message()));
+        }
+    }
+
+    @Test
+    void aRoundThatThrowsAnswersUnknownAndLaterRoundsGoOn() {
+        AtomicBoolean broken = new AtomicBoolean(true);
+        Leaders leaders = group -> {
+            if (broken.get()) {
+                throw new IllegalStateException("a bug");
+            }
+            return "a:1";
+        };
+        Verdicts accepted = new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {Verdict.ACCEPTED.code()});
+        Carrier carrier = (address, runs) -> List.of(CompletableFuture.completedFuture(accepted));
+        try (Router router =
+                new Router(1, 1, leaders, carrier, RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 20))) {
+            assertThat(router.submit(EVENT, 1, Map.of()).join().verdict(0)).isEqualTo(Verdict.UNKNOWN);
+            broken.set(false);
+            assertThat(router.submit(EVENT, 1, Map.of()).join().verdict(0)).isEqualTo(Verdict.ACCEPTED);
         }
     }
 

@@ -15,14 +15,20 @@ public record RestoreSlice(String backup, long offset, boolean nothingLost, bool
     public static final int MAX_BYTES = 1024 * 1024;
 
     private static final int NOTHING_LOST = 1;
-private static final int CLOCKS_JUMPED = 2;
+    private static final int CLOCKS_JUMPED = 2;
 
-public Encoder write(Encoder out) {
-        return out.putString(backup).putVarint(offset).putByte((nothingLost ? NOTHING_LOST : 0) | (clocksJumped ? CLOCKS_JUMPED : 0)).putBytes(bytes);
+    public Encoder write(Encoder out) {
+        return out.putString(backup)
+                .putVarint(offset)
+                .putByte((nothingLost ? NOTHING_LOST : 0) | (clocksJumped ? CLOCKS_JUMPED : 0))
+                .putBytes(bytes);
     }
 
     public static RestoreSlice read(Decoder in) {
-        String backup = in.getString(); long offset = in.getVarint(); int flags = in.getByte();
-return new RestoreSlice(backup, offset, (flags & NOTHING_LOST) != 0, (flags & CLOCKS_JUMPED) != 0, in.getBytes());
+        String backup = in.getString();
+        long offset = in.getVarint();
+        int flags = in.getByte();
+        return new RestoreSlice(
+                backup, offset, (flags & NOTHING_LOST) != 0, (flags & CLOCKS_JUMPED) != 0, in.getBytes());
     }
 }

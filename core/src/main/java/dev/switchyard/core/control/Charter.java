@@ -2,6 +2,7 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.protocol.Settings;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What every node of a cluster is given: made once, when the cluster is founded, and secret.
@@ -23,16 +24,24 @@ public record Charter(
         Retention retention,
         boolean tls,
         List<Member> founders,
-        boolean awaitsRestore) {
+        boolean awaitsRestore,
+        FirstJob firstJob) {
     /** The newest that this release reads. */
-    public static final int FORMAT = 2;
+    public static final int FORMAT = 3;
 
-    /** The oldest format that can say it: a reader of format 1 would take a sharded ledger for a single group. */
-    public static int formatFor(Settings settings) {
-        return settings.ledgerShards() == 1 ? 1 : FORMAT;
+    public Charter {
+        firstJob = Objects.requireNonNullElse(firstJob, FirstJob.STOCK);
     }
 
-    /** Of a cluster with no past. */
+    /** The oldest format that can say it: format 1 knows no sharded ledger, and format 2 only the stock job. */
+    public static int formatFor(Settings settings, FirstJob firstJob) {
+        if (!firstJob.isSameAs(FirstJob.STOCK)) {
+            return FORMAT;
+        }
+        return settings.ledgerShards() == 1 ? 1 : 2;
+    }
+
+    /** Of a cluster with no past, and the stock job. */
     public Charter(
             int format,
             String clusterId,
@@ -55,6 +64,7 @@ public record Charter(
                 retention,
                 tls,
                 founders,
-                false);
+                false,
+                FirstJob.STOCK);
     }
 }

@@ -9,6 +9,9 @@ import java.time.Instant;
  * @param stopped whether log time stands still meanwhile
  */
 public record ClockTrouble(boolean stopped, String message) {
+    /** How the message begins while it is stopped. */
+    public static final String STOPPED = "Log time stands still";
+
     private static final String CONFIRM =
             "If they are wrong, put them right. If it really is %1$s, run: switchyard confirm-time %1$s";
 
@@ -23,7 +26,8 @@ public record ClockTrouble(boolean stopped, String message) {
     static ClockTrouble longOutage(long forMs, Instant clocks) {
         return new ClockTrouble(
                 true,
-                "Log time stands still: the nodes' wall clocks are %s ahead of it, and no node can tell whether that much time has passed. "
+                STOPPED
+                        + ": the nodes' wall clocks are %s ahead of it, and no node can tell whether that much time has passed. "
                                 .formatted(span(forMs))
                         + CONFIRM.formatted(clocks));
     }
@@ -31,9 +35,10 @@ public record ClockTrouble(boolean stopped, String message) {
     static ClockTrouble aheadOfClocks(long byMs) {
         return new ClockTrouble(
                 true,
-                ("Log time stands still: it is %s ahead of the nodes' wall clocks, and never goes back. If they are wrong, "
-                                + "put them right. If not, wait that long, or back up this cluster and restore into a new one.")
-                        .formatted(span(byMs)));
+                STOPPED
+                        + (": it is %s ahead of the nodes' wall clocks, and never goes back. If they are wrong, "
+                                        + "put them right. If not, wait that long, or back up this cluster and restore into a new one.")
+                                .formatted(span(byMs)));
     }
 
     private static String span(long ms) {

@@ -20,10 +20,13 @@ public record Config(
     static final String FIRST_VERSION = "v1";
 
     public static Config founding(Charter charter) {
-        Build stock = new Build(FIRST_VERSION + "-b0", null, Map.of());
+        Build first = new Build(
+                FIRST_VERSION + "-b0",
+                charter.firstJob().jarSha256(),
+                charter.firstJob().settings());
         return new Config(
                 0,
-                List.of(new JobVersion(FIRST_VERSION, stock, JobVersion.Stage.DEPLOYED, null)),
+                List.of(new JobVersion(FIRST_VERSION, first, JobVersion.Stage.DEPLOYED, null)),
                 null,
                 charter.retention(),
                 Map.of(charter.operatorTokenHash(), new Grant("operator", Grant.Role.OPERATE, null)));

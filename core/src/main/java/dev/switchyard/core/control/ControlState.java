@@ -58,10 +58,12 @@ public final class ControlState {
     public static ControlState founding(Charter charter) {
         Timeline first =
                 Timeline.EMPTY.withEpoch(Map.of(Config.FIRST_VERSION, BucketSet.ALL), Map.of(), charter.settings());
+        // Every node has this jar in its charter, so it counts as stored.
+        String jar = charter.firstJob().jarSha256();
+        Map<String, Jar> jars = jar == null ? Map.of() : Map.of(jar, new Jar(1, 1, 0));
         return new ControlState(
                 charter.settings(),
-                new Snapshot(
-                        first, Config.founding(charter), Roster.founding(charter), List.of(), List.of(), Map.of()));
+                new Snapshot(first, Config.founding(charter), Roster.founding(charter), List.of(), List.of(), jars));
     }
 
     public static ControlState restore(Settings settings, Bytes snapshot) {

@@ -129,7 +129,11 @@ public record Status(
             boolean memoryLow,
             boolean slow,
             List<String> limitsReached,
-            @Nullable Instant certificateExpires) {}
+            @Nullable Instant certificateExpires,
+            List<IdleVersion> idleVersions) {}
+
+    /** A version with buckets whose worker does not run on a node. Without a {@code cause}, it is still starting. */
+    public record IdleVersion(String version, @Nullable String cause) {}
 
     /** {@code movingTo} is where its replicas are going, while one is being moved. */
     public record Group(

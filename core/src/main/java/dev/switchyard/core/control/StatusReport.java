@@ -38,6 +38,9 @@ public record StatusReport(
         long clockOffsetMs,
         @Nullable ClockTrouble clockTrouble,
         long nowMs) {
+    /** By then its node has said why, if it can tell. */
+    private static final int MANY_CRASHES = 6;
+
     /**
      * Makes the status.
      *
@@ -81,6 +84,12 @@ public record StatusReport(
         List<String> warnings = new ArrayList<>();
         if (clockTrouble != null) {
             warnings.add(clockTrouble.message());
+        }
+        for (Status.Node node : nodes) {
+            node.idleVersions().stream()
+                    .filter(idle -> idle.cause() != null)
+                    .forEach(idle ->
+                            warnings.add(idle.version() + " does not run on " + node.name() + ": " + idle.cause()));
         }
         CertificateWarning.of(nodes, Instant.ofEpochMilli(nowMs + clockOffsetMs))
                 .ifPresent(warnings::add);
@@ -236,9 +245,33 @@ public record StatusReport(
                     census.shortOfMemory(name, nowMs),
                     census.strain(name, nowMs).slowOfLate(),
                     heard == null ? List.of() : heard.beat().limitsReached(),
-                    heard == null ? null : heard.beat().certificateExpires()));
+                    heard == null ? null : heard.beat().certificateExpires(),
+                    heard == null ? List.of() : idleVersions(name)));
         }
         return nodes;
+    }
+
+    private List<Status.IdleVersion> idleVersions(String node) {
+        List<Status.IdleVersion> idle = new ArrayList<>();
+        for (String version : config.builds().keySet()) {
+            WorkerReport worker = census.worker(Lane.owner(version), node, nowMs);
+            boolean active = !timeline.routing().epochs().isEmpty()
+                    && timeline.routing().newest().owners().containsKey(version);
+            if (active && (worker == null || !worker.ready())) {
+                idle.add(new Status.IdleVersion(version, worker == null ? null : whyIdle(worker)));
+            }
+        }
+        return idle;
+    }
+
+    private static @Nullable String whyIdle(WorkerReport worker) {
+        if (worker.loadError() != null) {
+            return worker.loadError();
+        }
+        if (!worker.stuck().isEmpty()) {
+            return worker.stuck().get(0).error();
+        }
+        return worker.crashes() >= MANY_CRASHES ? "its worker keeps dying; see the node's log" : null;
     }
 
     private Status.Group group(GroupId group, Census.@Nullable Lead lead) {

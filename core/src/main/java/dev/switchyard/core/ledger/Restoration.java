@@ -62,7 +62,7 @@ final class Restoration {
         }
         List<Era> eras = new ArrayList<>(start.history().eras());
         eras.set(eras.size() - 1, start.history().newest().of(start.clusterId()));
-eras.replaceAll(era -> era.until(progress.firstTickS()));
+        eras.replaceAll(era -> era.until(progress.firstTickS()));
         return eras;
     }
 
@@ -129,18 +129,24 @@ eras.replaceAll(era -> era.until(progress.firstTickS()));
     }
 
     /** Of a backup from after a jump of the clocks, only what real time had sealed by this cluster's founding is taken. */
-private void store(BackupRecord record, boolean clocksJumped, Archive archive) {
+    private void store(BackupRecord record, boolean clocksJumped, Archive archive) {
         if (record instanceof Start start) {
             check(start, clocksJumped);
-        } else if (record instanceof Sealed sealed && settings.sealsAtS(sealed.header().window()) <= progress.firstTickS()) {
+        } else if (record instanceof Sealed sealed
+                && settings.sealsAtS(sealed.header().window()) <= progress.firstTickS()) {
             SortedMap<Integer, Bytes> own = sealed.byBucket();
             own.keySet().removeIf(bucket -> !progress.holds(bucket));
             archive.put(sealed.header(), own);
         } else if (record instanceof End end) {
-            end.keptFromS().forEach((sizeS, startS) -> archive.dropBefore(new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS))))); } }
+            end.keptFromS()
+                    .forEach((sizeS, startS) ->
+                            archive.dropBefore(new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS)))));
+        }
+    }
 
     private long firstUnsealedS(long sizeS) {
-        return Window.containing(sizeS, progress.firstTickS() - Math.max(settings.latenessS(), settings.graceS())).startS();
+        return Window.containing(sizeS, progress.firstTickS() - Math.max(settings.latenessS(), settings.graceS()))
+                .startS();
     }
 
     private void check(Start start, boolean clocksJumped) {
@@ -158,7 +164,8 @@ private void store(BackupRecord record, boolean clocksJumped, Archive archive) {
                     + ", after this cluster was founded; found a new one");
         }
         if (nothingLost && clocksJumped) {
-            throw new MalformedException("--nothing-lost cannot be true: the old cluster's clocks had jumped, and it sealed windows too soon");
+            throw new MalformedException(
+                    "--nothing-lost cannot be true: the old cluster's clocks had jumped, and it sealed windows too soon");
         }
         if (nothingLost && history.unsealed() > 0) {
             throw new MalformedException("--nothing-lost cannot be true: " + history.unsealed()

@@ -28,6 +28,7 @@ import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcRegistry;
+import dev.switchyard.transport.TaskLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,7 +93,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         clock = new NodeClock(folder.witness(), wallMs, disk);
         steward = new Steward(config, copy, clock, workers, vitals);
         poller = new Poller(config, rpc, copy, steward, clock);
-        jars = new Jars(folder.jars(), caller, disk);
+        jars = new Jars(folder.jars(), config.charter().firstJob(), caller, disk);
         register(peers);
     }
 
@@ -124,8 +125,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
             copy.confirm();
         }
         poller.start();
-        disk.scheduleWithFixedDelay(Guarded.task(steward::rejoin), 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
-        disk.scheduleWithFixedDelay(Guarded.task(() -> jars.keepOnly(builds().values())), 1, 1, TimeUnit.HOURS);
+        disk.scheduleWithFixedDelay(steward::rejoin, 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
+        disk.scheduleWithFixedDelay(() -> jars.keepOnly(builds().values()), 1, 1, TimeUnit.HOURS);
         return copy.known().copy();
     }
 
@@ -177,7 +178,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
 
     @Override
     public void onChange(Runnable listener) {
-        copy.onChange(Guarded.task(listener));
+        copy.onChange(TaskLoop.guarded(listener));
     }
 
     @Override

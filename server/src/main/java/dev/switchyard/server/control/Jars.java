@@ -1,6 +1,7 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.FirstJob;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Tokens;
 import dev.switchyard.core.worker.Build;
@@ -29,12 +30,14 @@ final class Jars {
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(20);
 
     private final Path folder;
+    private final FirstJob first;
     private final GroupCaller caller;
     private final Executor disk;
     private final Map<String, CompletableFuture<Path>> fetching = new ConcurrentHashMap<>();
 
-    Jars(Path folder, GroupCaller caller, Executor disk) {
+    Jars(Path folder, FirstJob first, GroupCaller caller, Executor disk) {
         this.folder = folder;
+        this.first = first;
         this.caller = caller;
         this.disk = disk;
     }
@@ -87,7 +90,14 @@ final class Jars {
         return CompletableFuture.supplyAsync(() -> intact(file, sha256), disk)
                 .thenCompose(intact -> intact
                         ? CompletableFuture.completedFuture(file)
-                        : download(sha256, 0, new Encoder()).thenApplyAsync(jar -> save(file, sha256, jar), disk));
+                        : content(sha256).thenApplyAsync(jar -> save(file, sha256, jar), disk));
+    }
+
+    private CompletableFuture<Bytes> content(String sha256) {
+        byte[] inCharter = sha256.equals(first.jarSha256()) ? first.jar() : null;
+        return inCharter != null
+                ? CompletableFuture.completedFuture(Bytes.of(inCharter))
+                : download(sha256, 0, new Encoder());
     }
 
     private CompletableFuture<Bytes> download(String sha256, int index, Encoder jar) {

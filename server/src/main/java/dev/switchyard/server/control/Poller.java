@@ -63,7 +63,7 @@ final class Poller implements AutoCloseable {
     }
 
     void start() {
-        loop.scheduleWithFixedDelay(Guarded.task(this::pulse), 0, PULSE_MS, TimeUnit.MILLISECONDS);
+        loop.scheduleWithFixedDelay(this::pulse, 0, PULSE_MS, TimeUnit.MILLISECONDS);
     }
 
     /** For how long no tick has come from a leader. */
@@ -124,14 +124,14 @@ final class Poller implements AutoCloseable {
         Bytes body = Methods.pack(new Methods.Poll(copy.get().position(), steward.heartbeat()));
         polling.add(address);
         rpc.call(address, Methods.POLL, POLL_TIMEOUT, body)
-                .whenComplete((reply, failure) -> loop.execute(Guarded.task(() -> {
+                .whenComplete((reply, failure) -> loop.execute(() -> {
                     polling.remove(address);
                     if (failure == null) {
                         answered(address, Methods.open(reply));
                     } else {
                         failed(address, Failures.of(failure));
                     }
-                })));
+                }));
     }
 
     private void answered(String address, Decoder in) {

@@ -117,14 +117,17 @@ final class Term {
     CompletableFuture<Bytes> execute(Bytes body) {
         Request request = Methods.unpack(body, Request.class);
         return serve(reply -> prepareFor(request.command())
-                .thenRun(() -> post(() ->
-                        leader.execute(request, outcome -> reply.complete(Methods.pack(outcome)), Loops.nowMs()))));
+                .thenRun(() -> postFor(
+                        reply,
+                        () -> leader.execute(
+                                request, outcome -> reply.complete(Methods.pack(outcome)), Loops.nowMs()))));
     }
 
     CompletableFuture<Bytes> preview(Bytes body) {
         Command.RampStart plan = Methods.unpack(body, Command.RampStart.class);
         return serve(reply -> askTraffic()
-                .thenRun(() -> post(() -> reply.complete(Methods.pack(leader.preview(plan, Loops.nowMs()))))));
+                .thenRun(() ->
+                        postFor(reply, () -> reply.complete(Methods.pack(leader.preview(plan, Loops.nowMs()))))));
     }
 
     CompletableFuture<Bytes> status() {
@@ -264,14 +267,19 @@ final class Term {
                     closed ? notLeader() : new RpcException(RpcException.Kind.FAILED, "control is overloaded"));
             return reply;
         }
+        postFor(reply, () -> handler.accept(reply));
+        return reply;
+    }
+
+    /** Work for one call fails only that call. */
+    private void postFor(CompletableFuture<Bytes> reply, Runnable work) {
         post(() -> {
             try {
-                handler.accept(reply);
+                work.run();
             } catch (RuntimeException e) {
                 reply.completeExceptionally(e);
             }
         });
-        return reply;
     }
 
     private void post(Runnable task) {
@@ -279,13 +287,13 @@ final class Term {
     }
 
     private Runnable locked(Runnable task) {
-        return Guarded.task(() -> {
+        return () -> {
             synchronized (lock) {
                 if (!closed) {
                     task.run();
                 }
             }
-        });
+        };
     }
 
     private View view() {

@@ -24,15 +24,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's way in for events: its gateway, and its side of the protocol that clients and other gateways speak. */
 public final class Ingest implements AutoCloseable {
     /** For the client port. A router's requests stay well below it. */
     public static final int MAX_REQUEST_BYTES = 8 << 20;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
     private static final long LOOK_MS = 40;
     /** Long enough to outlast an election, and short enough for an HTTP client to wait. */
     private static final Duration GATEWAY_PATIENCE = Duration.ofSeconds(5);
@@ -130,13 +127,8 @@ public final class Ingest implements AutoCloseable {
         port.register(IngestProtocol.COLLECT, submissions::collect);
     }
 
-    /** A periodic task that throws is never run again, and nobody would find this node's leaders. */
     private void look() {
-        try {
-            scout.look();
-            large = link.members().size() > MOST_DIRECT_NODES;
-        } catch (RuntimeException e) {
-            LOG.warn("Could not read the replicas' status", e);
-        }
+        scout.look();
+        large = link.members().size() > MOST_DIRECT_NODES;
     }
 }

@@ -64,7 +64,11 @@ public final class BackupRoutes {
             throw Problem.badRequest("'backup' must be the file's SHA-256, in lower-case hex");
         }
         RestoreSlice slice = new RestoreSlice(
-                backup, request.number("offset", 0, Long.MAX_VALUE, 0), request.flag("nothing_lost"), request.flag("clocks_jumped"), request.body());
+                backup,
+                request.number("offset", 0, Long.MAX_VALUE, 0),
+                request.flag("nothing_lost"),
+                request.flag("clocks_jumped"),
+                request.body());
         return ledger.restore(slice).thenApply(progress -> {
             if (progress.refusal() != null) {
                 throw new Problem(409, progress.refusal());

@@ -52,7 +52,7 @@ class RestoreTest {
 
     private boolean clocksJumped;
 
-@AfterEach
+    @AfterEach
     void closeStores() {
         stores.forEach(RocksSealedStore::close);
     }
@@ -156,12 +156,17 @@ class RestoreTest {
         assertThat(fresh.restore(old.backup(), true).refusal()).contains("--nothing-lost cannot be true");
         assertThat(fresh.restore(old.backup(), false).done()).isTrue();
         fresh.restart();
-        assertThat(fresh.read(HOUR).totals()).hasSize(20).isEqualTo(old.read(HOUR).totals());
+        assertThat(fresh.read(HOUR).totals())
+                .hasSize(20)
+                .isEqualTo(old.read(HOUR).totals());
         Window future = new Window(60, HOUR_S + 6000);
         assertThat(fresh.read(future).header()).as("pending").isNull();
         fresh.count(future);
         fresh.runUntil(HOUR_S + 9000);
-        assertThat(fresh.read(future).totals()).hasSize(20).extracting(Total::owner).containsOnly("v9");
+        assertThat(fresh.read(future).totals())
+                .hasSize(20)
+                .extracting(Total::owner)
+                .containsOnly("v9");
         assertThat(fresh.read(sealedTooSoon).origin()).isEqualTo(Origin.INCOMPLETE);
 
         clocksJumped = false;
@@ -252,7 +257,8 @@ class RestoreTest {
         }
 
         RestoreProgress offer(String name, byte[] backup, int from, int to, boolean nothingLost) {
-            RestoreSlice slice = new RestoreSlice(name, from, nothingLost, clocksJumped, new Bytes(backup, from, to - from));
+            RestoreSlice slice =
+                    new RestoreSlice(name, from, nothingLost, clocksJumped, new Bytes(backup, from, to - from));
             state.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), slice).encode());
             return state.reads().restoreProgress();
         }

@@ -1,4 +1,4 @@
-package dev.switchyard.cli.operate;
+package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.core.worker.MeterDefinitions;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The code and settings of a job version. */
-final class BuildOptions {
+public final class BuildOptions {
     private static final String SERVICE_FILE = "META-INF/services/" + Job.class.getName();
     private static final long MAX_METERS_BYTES = 1 << 20;
 
@@ -31,7 +31,7 @@ final class BuildOptions {
             description = "A JSON list of meter definitions for the stock job.")
     private @Nullable Path meters;
 
-    Map<String, String> settings() {
+    public Map<String, String> settings() {
         Map<String, String> all = new LinkedHashMap<>(settings);
         if (meters != null && (jar != null || all.put(MeterDefinitions.SETTING, readMeters(meters)) != null)) {
             throw Failure.wrongCall("--meters goes with neither --jar nor --set meters=");
@@ -52,14 +52,13 @@ final class BuildOptions {
         }
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return jar == null && meters == null && settings.isEmpty();
     }
 
-    /** Stores the jar in the cluster and returns its hash; null if no jar was given. */
-    @Nullable
-    String upload(Operator operator) throws IOException {
-        return jar == null ? null : operator.upload(read(jar));
+    /** Null if no jar was given. */
+    public byte @Nullable [] jar() throws IOException {
+        return jar == null ? null : read(jar);
     }
 
     private static byte[] read(Path jar) throws IOException {
