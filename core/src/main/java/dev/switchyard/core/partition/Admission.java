@@ -33,6 +33,7 @@ final class Admission {
     private final IdentityLookup identities;
     private final BlockWriter block;
     private final Map<Long, BlockWriter> parked = new TreeMap<>();
+    private final ParkingShares parking;
     private final BackfillWriter backfill;
     private int parkedBytes;
     private long latestNanos;
@@ -48,12 +49,13 @@ final class Admission {
     private boolean[] inTime = new boolean[256];
     private boolean[] remembered = new boolean[256];
 
-    Admission(Settings settings, int partition, IdentityKey key, IdentityLookup identities) {
+    Admission(Settings settings, int partition, IdentityKey key, IdentityLookup identities, ParkingRoom room) {
         this.settings = settings;
         this.partition = partition;
         this.key = key;
         this.identities = identities;
         partitioner = new Partitioner(settings.partitions(), settings.spread());
+        parking = new ParkingShares(settings, room);
         block = new BlockWriter(key);
         backfill = new BackfillWriter(key);
         identities.dropClaims(); // The barrier has voided every batch that an earlier leader left unapplied.
@@ -63,10 +65,9 @@ final class Admission {
      * A malformed run throws, and adds no event.
      *
      * @param realTimeMs a guess that only chooses between "too early" and "unknown"
-     * @param canPark false if too many events are parked already
      * @param ifLate the verdict of an event that is too late and has never counted; {@code ADJUSTED} backfills it
      */
-    Verdicts judge(Bytes run, long logTimeS, long realTimeMs, boolean canPark, Verdict ifLate, Draft draft) {
+    Verdicts judge(Bytes run, long logTimeS, long realTimeMs, Verdict ifLate, Draft draft) {
         block.near(logTimeS);
         int blockStart = block.events().size();
         int count;
@@ -78,14 +79,15 @@ final class Admission {
         }
         number(run, count, blockStart);
         long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
-        byte[] codes = judgeTimes(count, logTimeS, realTimeMs, canPark ? Long.MAX_VALUE : unopened);
+        parking.beginRun();
+        byte[] codes = judgeTimes(run, count, logTimeS, realTimeMs, unopened);
         if (ifLate != Verdict.TOO_LATE) {
             rejudgeLate(codes, ifLate);
         }
         identities.findOrClaim(fingerprints, inTime, remembered);
         acceptNew(codes, draft);
         keepAccepted(run, codes, blockStart, unopened);
-        return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes);
+        return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes, parking.turnedAway());
     }
 
     private int scan(Bytes run) {
@@ -139,7 +141,7 @@ final class Admission {
     }
 
     /** The verdicts as they would be if no event were a duplicate. */
-    private byte[] judgeTimes(int count, long logTimeS, long realTimeMs, long noRoomFromNanos) {
+    private byte[] judgeTimes(Bytes run, int count, long logTimeS, long realTimeMs, long unopenedNanos) {
         long earliest = EventFormat.nanos(logTimeS - settings.latenessS(), 0);
         long latest = EventFormat.nanos(logTimeS + settings.maxFutureS(), 0);
         long latestByRealTime = realTimeMs * 1_000_000 + EventFormat.nanos(settings.maxFutureS(), 0);
@@ -154,7 +156,7 @@ final class Admission {
                 verdict = Verdict.TOO_LATE;
             } else if (time > latest) {
                 verdict = time > latestByRealTime ? Verdict.TOO_EARLY : Verdict.UNKNOWN;
-            } else if (time >= noRoomFromNanos) {
+            } else if (time >= unopenedNanos && !parking.tryTake(reread(run, i), i)) {
                 verdict = Verdict.UNKNOWN;
             } else {
                 verdict = Verdict.ACCEPTED;
@@ -204,6 +206,8 @@ final class Admission {
                     park(reread(run, i));
                 } else if (codes[i] == Verdict.ADJUSTED.code()) {
                     backfill.add(reread(run, i), fingerprints);
+                } else if (inTime[i] && timesNanos[i] >= unopenedNanos) {
+                    parking.giveBack(reread(run, i));
                 }
             }
         }
@@ -224,6 +228,10 @@ final class Admission {
         return block.bytes() + parkedBytes + backfill.weightBytes();
     }
 
+    long parkingTableBytes() {
+        return parking.tableBytes();
+    }
+
     /** Ends the batch. */
     Bytes takeBatch(long barrier, long number, long trimS, long recordedThrough, @Nullable Advance advance) {
         List<Parked> waiting = parked.entrySet().stream()
@@ -232,6 +240,9 @@ final class Admission {
         // A reader that starts from the checkpoint after this batch knows no names.
         boolean checkpoint = advance != null && settings.flushesBetween(advance.afterS(), advance.lastS());
         long latestS = latestNanos / EventFormat.NANOS_PER_SECOND + 1;
+        if (advance != null) {
+            parking.release(advance.lastS());
+        }
         parked.clear();
         parkedBytes = 0;
         latestNanos = 0;

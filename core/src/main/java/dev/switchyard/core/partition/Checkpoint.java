@@ -5,6 +5,8 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import java.util.List;
 
 /**
@@ -14,18 +16,64 @@ import java.util.List;
  * @param served how many seconds the partition has been serving, without outages and backlogs of ticks
  */
 public record Checkpoint(
-        long index, long barrier, long nextBatch, long timeS, long served, Routing routing, List<Parked> parked) {
+        long index,
+        long barrier,
+        long nextBatch,
+        long timeS,
+        long served,
+        Routing routing,
+        List<Parked> parked,
+        Missing missing) {
     public static final Checkpoint START = new Checkpoint(-1, -1, 0, 0, 0, Routing.EMPTY, List.of());
-    private static final int FORMAT = 1;
+
+    private static final int FORMAT = 2;
+    private static final int ALWAYS_WHOLE = 1;
+
+    /**
+     * The parked events that a checkpoint leaves out.
+     *
+     * @param throughS when the last of their windows opens; 0 if there are none
+     */
+    public record Missing(long throughS, long bytes) {
+        static final Missing NONE = new Missing(0, 0);
+    }
+
+    /** With all its parked events. */
+    public Checkpoint(
+            long index, long barrier, long nextBatch, long timeS, long served, Routing routing, List<Parked> parked) {
+        this(index, barrier, nextBatch, timeS, served, routing, parked, Missing.NONE);
+    }
+
+    /**
+     * Every commit after this log time can be made from here. An event is committed by the time that its smallest window
+     * closes, so from then on it does no harm to miss it.
+     */
+    long usableFromS(Settings settings) {
+        return missing.throughS == 0
+                ? timeS
+                : Math.max(timeS, settings.closesAtS(Window.containing(settings.smallestS(), missing.throughS)));
+    }
+
+    long parkedBytes() {
+        return parked.stream().mapToLong(Parked::bytes).sum();
+    }
+
+    Checkpoint withoutParked() {
+        long throughS = parked.stream().mapToLong(Parked::opensAtS).reduce(missing.throughS, Math::max);
+        Missing all = new Missing(throughS, missing.bytes + parkedBytes());
+        return new Checkpoint(index, barrier, nextBatch, timeS, served, routing, List.of(), all);
+    }
 
     public Bytes encode() {
         Encoder out = new Encoder().putByte(FORMAT).putSigned(index).putSigned(barrier);
         out.putVarint(nextBatch).putVarint(timeS).putVarint(served).putJson(routing);
-        return out.putList(parked, run -> run.write(out)).bytes();
+        out.putList(parked, run -> run.write(out));
+        return out.putVarint(missing.throughS).putVarint(missing.bytes).bytes();
     }
 
     public static Checkpoint decode(Bytes bytes) {
-        Decoder in = new Decoder(bytes).expectFormat(FORMAT, "a partition checkpoint");
+        boolean whole = new Decoder(bytes).getByte() == ALWAYS_WHOLE;
+        Decoder in = new Decoder(bytes).expectFormat(whole ? ALWAYS_WHOLE : FORMAT, "a partition checkpoint");
         return new Checkpoint(
                 in.getSigned(),
                 in.getSigned(),
@@ -33,6 +81,7 @@ public record Checkpoint(
                 in.getVarint(),
                 in.getVarint(),
                 EpochJson.routing(in.getBytes()),
-                in.getList(Parked::read));
+                in.getList(Parked::read),
+                whole ? Missing.NONE : new Missing(in.getVarint(), in.getVarint()));
     }
 }

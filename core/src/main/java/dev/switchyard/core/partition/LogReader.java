@@ -7,9 +7,7 @@ import dev.switchyard.core.partition.PartitionEntry.Batch;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Settings;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** Says what a partition's log means: which batches are valid, and when each event is due. Replicas and workers share it. */
 public final class LogReader {
@@ -26,9 +24,8 @@ public final class LogReader {
     }
 
     private final Settings settings;
-    private final TreeMap<Long, List<Parked>> parked = new TreeMap<>();
+    private final ParkedEvents parked;
     private Dictionary names = Dictionary.empty();
-    private long parkedBytes;
     private long index;
     private long barrier;
     private long nextBatch;
@@ -37,6 +34,11 @@ public final class LogReader {
     private Routing routing;
 
     public LogReader(Settings settings, Checkpoint from) {
+        this(settings, from, () -> Long.MAX_VALUE);
+    }
+
+    /** @param keptBytes past this it lets parked events go, and its listener never hears of them */
+    LogReader(Settings settings, Checkpoint from, LongSupplier keptBytes) {
         this.settings = settings;
         index = from.index();
         barrier = from.barrier();
@@ -44,7 +46,7 @@ public final class LogReader {
         timeS = from.timeS();
         served = from.served();
         routing = from.routing();
-        from.parked().forEach(this::park);
+        parked = new ParkedEvents(from, keptBytes);
     }
 
     /** Returns false for a void batch, which has no effect. */
@@ -65,7 +67,7 @@ public final class LogReader {
         nextBatch++;
         names = names.with(batch.events());
         listener.events(new BlockReader(batch.events(), names), false);
-        batch.parked().forEach(this::park);
+        batch.parked().forEach(parked::add);
         if (batch.backfill().hasEvents()) {
             listener.backfilled(entryIndex, BlockReader.alone(batch.backfill().events()));
         }
@@ -82,7 +84,8 @@ public final class LogReader {
         routing = routing.with(advance.epochs());
         boolean flushes = settings.flushesBetween(timeS, advance.lastS());
         for (long tickS : advance.ticksS()) {
-            release(tickS, listener);
+            // Before the tick itself, which may be a jump that also closes and seals their windows.
+            parked.release(tickS, run -> listener.events(BlockReader.alone(run.events()), true));
             listener.tick(timeS, tickS, flushes && tickS == advance.lastS());
             timeS = tickS;
         }
@@ -92,24 +95,8 @@ public final class LogReader {
         }
     }
 
-    /** Before the tick itself, which may be a jump that also closes and seals their windows. */
-    private void release(long tickS, Listener listener) {
-        while (!parked.isEmpty() && parked.firstKey() <= tickS) {
-            for (Parked run : parked.pollFirstEntry().getValue()) {
-                parkedBytes -= run.events().bytes();
-                listener.events(BlockReader.alone(run.events()), true);
-            }
-        }
-    }
-
-    private void park(Parked run) {
-        parked.computeIfAbsent(run.opensAtS(), opensAtS -> new ArrayList<>()).add(run);
-        parkedBytes += run.events().bytes();
-    }
-
     Checkpoint checkpoint() {
-        List<Parked> waiting = parked.values().stream().flatMap(List::stream).toList();
-        return new Checkpoint(index, barrier, nextBatch, timeS, served, routing, waiting);
+        return new Checkpoint(index, barrier, nextBatch, timeS, served, routing, parked.held(), parked.missing());
     }
 
     public long index() {
@@ -133,7 +120,7 @@ public final class LogReader {
         return served;
     }
 
-    long parkedBytes() {
-        return parkedBytes;
+    ParkedEvents parked() {
+        return parked;
     }
 }

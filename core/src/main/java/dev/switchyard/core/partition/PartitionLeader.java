@@ -26,7 +26,6 @@ public final class PartitionLeader {
     private static final int MAX_UNAPPLIED_BYTES = 6 * 1024 * 1024;
     private static final int MAX_UNAPPLIED_BATCHES = 64;
     private static final int SPARE_LISTS = 4;
-    private static final int MAX_PARKED_BYTES = 16 * 1024 * 1024;
     private static final int MAX_UNRECORDED_BACKFILLS = 1024;
     private static final long ANSWER_WITHIN_MS = 3_000;
     private static final long START_OVER_AFTER_MS = 30_000;
@@ -93,8 +92,7 @@ public final class PartitionLeader {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
             try {
-                boolean canPark = applied.parkedBytes() < MAX_PARKED_BYTES;
-                draft.await(admission.judge(run, timeS, realTimeMs, canPark, ifLate, draft), nowMs, reply);
+                draft.await(admission.judge(run, timeS, realTimeMs, ifLate, draft), nowMs, reply);
             } catch (MalformedException e) {
                 reply.accept(Verdicts.of(Outcome.MALFORMED));
             }
@@ -135,6 +133,10 @@ public final class PartitionLeader {
             dueMs = Long.MAX_VALUE;
         }
         return Math.min(dueMs, nowMs + ANSWER_WITHIN_MS / 4);
+    }
+
+    long parkingTableBytes() {
+        return admission == null ? 0 : admission.parkingTableBytes();
     }
 
     /** Lets every replica drop the log before this time. The next batch carries it. */

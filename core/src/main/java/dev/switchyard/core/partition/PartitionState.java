@@ -22,25 +22,30 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionState {
     private static final int MAX_CHECKPOINTS = 40;
     private static final int DENSE_CHECKPOINTS = 8;
+    /** A worker nearly always starts from one of the newest, so only they keep their parked events. */
+    private static final int WHOLE_CHECKPOINTS = 3;
+
     private static final int LEAST_REHEARSED_BYTES = 4096;
     private static final LogReader.Listener IGNORE = new LogReader.Listener() {};
 
     private final Settings settings;
     private final IdentityKey key;
     private final IdentityStore identities;
+    private final ParkingRoom room;
     private final LogReader reader;
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private final Fingerprints scratch = new Fingerprints();
     private final TreeSet<Long> unrecorded = new TreeSet<>();
     private @Nullable PartitionLeader leader;
     private long keepThrough;
+    private long checkpointedBytes;
     private long trimS;
     private long lastEventsIndex;
     private boolean rehearsable;
     private @Nullable Bookmark bookmark;
 
     public PartitionState(Settings settings, IdentityKey key, IdentityStore identities, Checkpoint from) {
-        this(settings, key, identities, from, List.of());
+        this(settings, key, identities, from, List.of(), ParkingRoom.UNLIMITED);
     }
 
     /** Goes on from the newest of the bookmarks, given oldest first, whose identities the store has; else from the snapshot. */
@@ -49,7 +54,9 @@ public final class PartitionState {
             IdentityKey key,
             IdentityStore identities,
             Checkpoint snapshot,
-            List<Bookmark> bookmarks) {
+            List<Bookmark> bookmarks,
+            ParkingRoom room) {
+        this.room = room;
         this.settings = settings;
         this.key = key;
         this.identities = identities;
@@ -57,7 +64,7 @@ public final class PartitionState {
         lastEventsIndex = snapshot.index();
         for (Bookmark passed : bookmarks) {
             if (identities.covers(passed.lastEventsIndex())) {
-                checkpoints.add(passed.checkpoint());
+                checkpoints.add(passed.checkpoint().withoutParked());
                 lastEventsIndex = passed.lastEventsIndex();
                 unrecorded.clear();
                 unrecorded.addAll(passed.unrecorded());
@@ -67,7 +74,7 @@ public final class PartitionState {
         if (from.index() > snapshot.index()) {
             identities.closeGeneration(from.index(), 0);
         }
-        reader = new LogReader(settings, from);
+        reader = new LogReader(settings, from, room.keptBytes());
     }
 
     public void apply(long index, Bytes bytes) {
@@ -127,10 +134,15 @@ public final class PartitionState {
         identities.closeGeneration(index, keepThrough);
         identities.forget(reader.served());
         keepThrough = 0;
-        bookmark = new Bookmark(lastEventsIndex, List.copyOf(unrecorded), reader.checkpoint());
-        checkpoints.add(bookmark.checkpoint());
+        Checkpoint reached = reader.checkpoint();
+        bookmark = new Bookmark(lastEventsIndex, List.copyOf(unrecorded), reached.withoutParked());
+        checkpoints.add(reached);
+        int aged = checkpoints.size() - 1 - WHOLE_CHECKPOINTS;
+        if (aged > 0) { // The first may have nothing before it to stand in for it.
+            checkpoints.set(aged, checkpoints.get(aged).withoutParked());
+        }
         while (checkpoints.size() > MAX_CHECKPOINTS) {
-            // Each holds on to its parked events. Starting from an older one only costs replay.
+            // Starting from an older one only costs replay.
             int densest = IntStream.range(1, checkpoints.size() - DENSE_CHECKPOINTS)
                     .boxed()
                     .min(Comparator.comparingLong(i -> checkpoints.get(i + 1).timeS()
@@ -138,6 +150,8 @@ public final class PartitionState {
                     .orElseThrow();
             checkpoints.remove(densest);
         }
+        checkpointedBytes =
+                checkpoints.stream().mapToLong(Checkpoint::parkedBytes).sum();
     }
 
     /** The newest checkpoint, once. */
@@ -160,7 +174,7 @@ public final class PartitionState {
     public @Nullable Checkpoint checkpointFor(long cursorS) {
         Checkpoint found = null;
         for (Checkpoint checkpoint : checkpoints) {
-            if (checkpoint.timeS() <= cursorS) {
+            if (checkpoint.usableFromS(settings) <= cursorS) {
                 found = checkpoint;
             }
         }
@@ -170,16 +184,28 @@ public final class PartitionState {
     /** The checkpoint that should now become the snapshot, if trimming to it frees at least this much log time. */
     public @Nullable Checkpoint takeTrimPoint(long leastS) {
         Checkpoint point = checkpointFor(trimS);
-        if (point == null || point.timeS() - oldestS() < leastS || unrecorded.floor(point.index()) != null) {
+        if (point == null
+                || point.timeS() - checkpoints.get(0).timeS() < leastS
+                || unrecorded.floor(point.index()) != null) {
             return null;
         }
         checkpoints.removeIf(checkpoint -> checkpoint.index() < point.index());
         return point;
     }
 
-    /** The log time at which the retained log starts. */
+    /** The log time after which the retained log can make every commit. */
     public long oldestS() {
-        return checkpoints.get(0).timeS();
+        return checkpoints.get(0).usableFromS(settings);
+    }
+
+    /** This replica's part of {@link ParkingRoom#usedBytes}. */
+    public long parkedBytes() {
+        return reader.parked().bytes() + (leader == null ? 0 : leader.parkingTableBytes());
+    }
+
+    /** The memory that it holds for parked events. What checkpoints share is counted for each. */
+    public long heldParkedBytes() {
+        return reader.parked().heldBytes() + checkpointedBytes;
     }
 
     public long timeS() {
@@ -210,7 +236,11 @@ public final class PartitionState {
     public PartitionLeader lead(int partition, Log log, long nonce) {
         follow();
         leader = new PartitionLeader(
-                reader, () -> new Admission(settings, partition, key, identities), unrecordedBackfills(), log, nonce);
+                reader,
+                () -> new Admission(settings, partition, key, identities, room),
+                unrecordedBackfills(),
+                log,
+                nonce);
         return leader;
     }
 

@@ -77,7 +77,7 @@ public final class Rehearsal {
         boolean resend = ++runs % RUNS_PER_RESEND == 0;
         Admission judging = resend ? admissionUnder(key) : admission;
         byte[] codes = judging.judge(
-                        sample.bytes(), timeS, timeS * 1000, true, Verdict.TOO_LATE, new Draft(0, new Fingerprints()))
+                        sample.bytes(), timeS, timeS * 1000, Verdict.TOO_LATE, new Draft(0, new Fingerprints()))
                 .codes();
         judging.takeBatch(0, 0, 0, 0, null);
 
@@ -86,6 +86,6 @@ public final class Rehearsal {
     }
 
     private Admission admissionUnder(IdentityKey chosen) {
-        return new Admission(settings, partition, chosen, identities);
+        return new Admission(settings, partition, chosen, identities, ParkingRoom.UNLIMITED);
     }
 }

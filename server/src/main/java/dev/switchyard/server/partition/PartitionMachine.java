@@ -49,6 +49,8 @@ final class PartitionMachine implements ReplicatedMachine {
     private volatile @Nullable Leadership leadership;
     private volatile long identities;
     private volatile long identityBytes;
+    private volatile long parkedBytes;
+    private volatile long heldParkedBytes;
 
     PartitionMachine(
             int partition,
@@ -79,7 +81,8 @@ final class PartitionMachine implements ReplicatedMachine {
                 ? Checkpoint.START
                 : Checkpoint.decode(Bytes.of(Files.readAllBytes(snapshot.resolve(CHECKPOINT_FILE))));
         DiskIdentityStore store = DiskIdentityStore.open(folder, snapshot, index, node.background(), node.syncer());
-        loop.await(() -> open = new Open(new PartitionState(node.settings(), node.key(), store, from), store, from));
+        loop.await(() -> open = new Open(
+                new PartitionState(node.settings(), node.key(), store, from, List.of(), node.parking()), store, from));
     }
 
     @Override
@@ -89,8 +92,8 @@ final class PartitionMachine implements ReplicatedMachine {
         AtomicLong index = new AtomicLong();
         loop.await(() -> {
             Open restored = Objects.requireNonNull(open);
-            PartitionState state =
-                    new PartitionState(node.settings(), node.key(), restored.identities, restored.snapshot, bookmarks);
+            PartitionState state = new PartitionState(
+                    node.settings(), node.key(), restored.identities, restored.snapshot, bookmarks, node.parking());
             open = new Open(state, restored.identities, restored.snapshot);
             index.set(state.index() > restored.snapshot.index() ? state.index() : -1);
         });
@@ -124,10 +127,16 @@ final class PartitionMachine implements ReplicatedMachine {
             }
             identities = current.identities.size();
             identityBytes = current.identities.memoryBytes();
+            noteParked(current.state);
             bookmarkIfDue(current);
             trimIfDue(current);
             warmUpIfDue(current, entry);
         });
+    }
+
+    private void noteParked(PartitionState state) {
+        parkedBytes = state.parkedBytes();
+        heldParkedBytes = state.heldParkedBytes();
     }
 
     private void warmUpIfDue(Open current, Bytes applied) {
@@ -288,6 +297,14 @@ final class PartitionMachine implements ReplicatedMachine {
 
     long identities() {
         return identities;
+    }
+
+    long parkedBytes() {
+        return parkedBytes;
+    }
+
+    long heldParkedBytes() {
+        return heldParkedBytes;
     }
 
     long identityBytes() {

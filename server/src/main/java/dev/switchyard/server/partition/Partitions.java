@@ -4,6 +4,7 @@ import dev.switchyard.client.internal.PartitionIngress;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.partition.Cadence;
+import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
@@ -16,6 +17,7 @@ import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.Loop;
+import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.SideWorkers;
@@ -66,7 +68,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             Executor background,
             Executor syncer,
             AtomicInteger leading,
-            WarmUp warmUp) {
+            WarmUp warmUp,
+            ParkingRoom parking) {
         Cadence cadence(int partition) {
             long lingerMs = Math.max(LEAST_LINGER_MS, Math.min(MOST_LINGER_MS, leading.get() * 1000L / ENTRIES_PER_S));
             // A request waits for its last partition, so turns pay only where syncs would otherwise queue.
@@ -120,7 +123,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 background,
                 syncer,
                 new AtomicInteger(),
-                warmUp);
+                warmUp,
+                Parking.room(MemoryBudget.ofHeap().account(MemoryBudget.Use.PARKED_EVENTS), machines.values()));
         loops = IntStream.range(0, LOOPS).mapToObj(i -> new Loop("partitions")).toList();
     }
 
@@ -231,6 +235,10 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return machines.values().stream()
                 .mapToLong(PartitionMachine::identityBytes)
                 .sum();
+    }
+
+    public long parkedBytes() {
+        return shared.parking.usedBytes().getAsLong();
     }
 
     /** How far the slowest lane is behind in any partition that this node leads. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryAccount {
     private static final long SHOWN_MS = 60_000;
 
-    private record Reached(String effect, long atMs) {}
+    private record Reached(long limitBytes, String effect, long atMs) {}
 
     private final MemoryBudget.Use use;
     private final ByteBudget bytes;
@@ -54,8 +54,13 @@ public final class MemoryAccount {
 
     /** @param effect a sentence that says who pays for it, and how. {@code status} shows the newest for a minute. */
     public void reachedLimit(String effect) {
+        reachedLimit(limitBytes(), effect);
+    }
+
+    /** For a limit that also covers what workers hold. */
+    public void reachedLimit(long limitBytes, String effect) {
         timesReached.incrementAndGet();
-        reached = new Reached(effect, nowMs.getAsLong());
+        reached = new Reached(limitBytes, effect, nowMs.getAsLong());
     }
 
     public long timesReached() {
@@ -65,7 +70,7 @@ public final class MemoryAccount {
     Optional<String> recentLimit() {
         return Optional.ofNullable(reached)
                 .filter(last -> nowMs.getAsLong() - last.atMs < SHOWN_MS)
-                .map(last ->
-                        "%s (%d MiB in all). %s".formatted(label().replace('_', ' '), limitBytes() >> 20, last.effect));
+                .map(last -> "%s (%d MiB in all). %s"
+                        .formatted(label().replace('_', ' '), last.limitBytes >> 20, last.effect));
     }
 }

@@ -6,6 +6,7 @@ import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
@@ -49,7 +50,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         sender = node.senderFor(partition);
         settings = charter.settings();
         key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
-        state = new PartitionState(settings, key, identities, Checkpoint.START);
+        state = stateFrom(Checkpoint.START);
         node.onTimeline(this::poll);
     }
 
@@ -61,7 +62,13 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         MemoryIdentities stored = snapshot == null ? new MemoryIdentities() : snapshot.identities;
         identities = (ownDisk && world.chance(0.7) ? identities : stored).through(Long.MAX_VALUE);
         Checkpoint from = snapshot == null ? Checkpoint.START : Checkpoint.decode(snapshot.checkpoint);
-        state = new PartitionState(settings, key, identities, from);
+        state = stateFrom(from);
+    }
+
+    /** Replicas keep none, some or all of their parked events, and workers must reach the same commits from each. */
+    private PartitionState stateFrom(Checkpoint from) {
+        long keptBytes = List.of(0L, 1_000L, Long.MAX_VALUE).get(world.random.nextInt(3));
+        return new PartitionState(settings, key, identities, from, List.of(), ParkingRoom.keeping(keptBytes));
     }
 
     @Override

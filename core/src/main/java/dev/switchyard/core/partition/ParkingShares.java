@@ -1,0 +1,114 @@
+package dev.switchyard.core.partition;
+
+import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides whose early events a leader parks. A tenant may hold no more than is still free, so one takes about half of the
+ * room, many share it evenly, and a tenant that holds little always finds some.
+ */
+final class ParkingShares {
+    static final String NO_ROOM =
+            "too many of this tenant's events are waiting for their windows to open; send it again"
+                    + " later, and check the sender's clock";
+
+    /** Until this part of the room is used, nobody is counted: every window's first events are parked for a moment. */
+    private static final int UNCOUNTED_PART = 8;
+    /** What counting a tenant in a window weighs against the room, which so bounds these tables too. */
+    private static final int ENTRY_BYTES = 1024;
+
+    private final Settings settings;
+    private final ParkingRoom room;
+    private final TreeMap<Long, Map<String, Long>> byWindow = new TreeMap<>();
+    private final Map<String, Long> byTenant = new HashMap<>();
+    private long tableBytes;
+
+    // Of the run being judged.
+    private boolean measured;
+    private boolean counting;
+    private long freeBytes;
+    private Map<Integer, String> turnedAway = Map.of();
+
+    ParkingShares(Settings settings, ParkingRoom room) {
+        this.settings = settings;
+        this.room = room;
+    }
+
+    void beginRun() {
+        measured = false;
+        turnedAway = Map.of();
+    }
+
+    void release(long logTimeS) {
+        while (!byWindow.isEmpty() && byWindow.firstKey() <= logTimeS) {
+            Map<String, Long> opened = byWindow.pollFirstEntry().getValue();
+            tableBytes -= opened.keySet().stream()
+                    .mapToLong(ParkingShares::entryBytes)
+                    .sum();
+            opened.forEach((tenant, bytes) ->
+                    byTenant.compute(tenant, (name, all) -> all == null || all.equals(bytes) ? null : all - bytes));
+        }
+    }
+
+    /** @param index the event's place in its run */
+    boolean tryTake(EventReader event, int index) {
+        if (!measured) {
+            measured = true;
+            long usedBytes = room.usedBytes().getAsLong();
+            counting = usedBytes > room.limitBytes() / UNCOUNTED_PART;
+            freeBytes = room.limitBytes() - usedBytes;
+        }
+        if (!counting) {
+            return true;
+        }
+        String tenant = event.tenant();
+        if (byTenant.getOrDefault(tenant, 0L) + 2L * event.length() > freeBytes) {
+            turnAway(tenant, index);
+            return false;
+        }
+        count(tenant, event, event.length());
+        return true;
+    }
+
+    /** For an event of this run that took room, and turned out to be a duplicate. */
+    void giveBack(EventReader event) {
+        if (counting) {
+            count(event.tenant(), event, -event.length());
+        }
+    }
+
+    /** To be counted as used, beside the parked events themselves. */
+    long tableBytes() {
+        return tableBytes;
+    }
+
+    /** Why the events of this run that found no room are unknown, by index. */
+    Map<Integer, String> turnedAway() {
+        return turnedAway;
+    }
+
+    private void count(String tenant, EventReader event, long bytes) {
+        long opensAtS = Window.containing(settings.smallestS(), event.timeS()).startS();
+        Map<String, Long> window = byWindow.computeIfAbsent(opensAtS, startS -> new HashMap<>());
+        tableBytes += window.containsKey(tenant) ? 0 : entryBytes(tenant);
+        window.merge(tenant, bytes, Long::sum);
+        byTenant.merge(tenant, bytes, Long::sum);
+        freeBytes -= bytes;
+    }
+
+    private static long entryBytes(String tenant) {
+        return ENTRY_BYTES + 8L * tenant.length();
+    }
+
+    private void turnAway(String tenant, int index) {
+        if (turnedAway.isEmpty()) {
+            turnedAway = new HashMap<>();
+            room.onFull().accept(tenant);
+        }
+        turnedAway.put(index, NO_ROOM);
+    }
+}

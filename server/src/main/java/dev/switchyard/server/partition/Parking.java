@@ -1,0 +1,30 @@
+package dev.switchyard.server.partition;
+
+import dev.switchyard.core.partition.ParkingRoom;
+import dev.switchyard.server.runtime.MemoryAccount;
+import java.util.Collection;
+
+/** Sizes the room that a node's partitions share for events from fast clocks. */
+final class Parking {
+    /** A quarter of a worker's heap, since workers hold these events and the node need not. */
+    private static final long LIMIT_BYTES =
+            Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 2);
+    /** A replica holds up to five sets of them, and leaves the rest of its share for counting tenants. */
+    private static final int SETS = 16;
+
+    private Parking() {}
+
+    /** @param replicas a live view */
+    static ParkingRoom room(MemoryAccount account, Collection<PartitionMachine> replicas) {
+        account.watch(() ->
+                replicas.stream().mapToLong(PartitionMachine::heldParkedBytes).sum());
+        return new ParkingRoom(
+                LIMIT_BYTES,
+                () -> replicas.stream().mapToLong(PartitionMachine::parkedBytes).sum(),
+                () -> account.limitBytes() / SETS / Math.max(1, replicas.size()),
+                tenant -> account.reachedLimit(
+                        LIMIT_BYTES,
+                        "Tenant " + tenant + " has used its share, so its events for windows that have not opened get"
+                                + " unknown. Its senders' clocks may be ahead."));
+    }
+}
