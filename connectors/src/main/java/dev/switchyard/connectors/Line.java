@@ -39,6 +39,19 @@ public record Line(
                 row.value());
     }
 
+    public static Line of(dev.switchyard.core.rows.Row row) {
+        String aggregate = Objects.toString(row.aggregate(), SUM);
+        return new Line(
+                row.tenant(),
+                row.meter(),
+                aggregate,
+                row.dimensions(),
+                row.count(),
+                row.sum(),
+                row.withoutValue(),
+                row.value());
+    }
+
     public static Line of(Adjustment adjustment) {
         return new Line(
                 adjustment.tenant(),

@@ -12,6 +12,7 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.server.audit.Audits;
 import dev.switchyard.server.control.ControlPlane;
 import dev.switchyard.server.control.Vitals;
+import dev.switchyard.server.http.AdjustedRowsRoute;
 import dev.switchyard.server.http.HttpApi;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ingest.Ingest;
@@ -170,6 +171,7 @@ public final class Node implements AutoCloseable {
         List<Route> routes = new ArrayList<>(List.of(audits.route()));
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes());
+        routes.add(new AdjustedRowsRoute(ledger, config.charter().settings()).route());
         keep(new HttpApi(clientNetwork.loops(), tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port);
     }

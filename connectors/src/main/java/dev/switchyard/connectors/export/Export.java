@@ -1,12 +1,32 @@
 package dev.switchyard.connectors.export;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 
 /** Totals and adjustments of windows that are ready, as text. */
 interface Export {
     /** @param unsealed how many of the windows can still be amended */
-    record Summary(long windows, long rows, long adjustments, long unsealed) {}
+    record Summary(long windows, long rows, long unsealed) {}
 
-    Summary writeTo(Writer out) throws IOException;
+    /** Throws {@link UncheckedIOException}, and does not flush. */
+    Summary writeTo(Writer out);
+
+    default Summary writeAndFlush(Writer out) throws IOException {
+        try {
+            Summary summary = writeTo(out);
+            out.flush();
+            return summary;
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    static void write(Writer out, String text) {
+        try {
+            out.write(text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 }

@@ -98,7 +98,7 @@ public final class ExportCommand implements Subcommand {
             Export.Summary summary = writeFile(export, target);
             return out.result(summary, describe(summary));
         }
-        Export.Summary summary = export.writeTo(new BufferedWriter(out.stdout(), BUFFER_CHARS));
+        Export.Summary summary = export.writeAndFlush(new BufferedWriter(out.stdout(), BUFFER_CHARS));
         if (out.stdout().checkError()) {
             throw Failure.unknown("the export is incomplete: standard output could not be written");
         }
@@ -128,7 +128,7 @@ public final class ExportCommand implements Subcommand {
                 : List.of(span);
         reads.await(spans, allowUnsealed, wait);
         return span == null
-                ? new PeriodExport(reads, spans, tenant, chosenFormat())
+                ? new PeriodExport(reads.api(), spans, tenant, chosenFormat())
                 : new WindowExport(reads, span, tenant, chosenFormat());
     }
 
@@ -144,7 +144,7 @@ public final class ExportCommand implements Subcommand {
         try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
                 Writer writer = new BufferedWriter(
                         Channels.newWriter(channel, UTF_8.newEncoder(), BUFFER_CHARS), BUFFER_CHARS)) {
-            summary = export.writeTo(writer);
+            summary = export.writeAndFlush(writer);
             channel.force(true);
         } catch (NoSuchFileException e) {
             throw Failure.wrongCall("no such folder: " + target.getParent());
@@ -158,6 +158,6 @@ public final class ExportCommand implements Subcommand {
                 ? "All windows are sealed."
                 : "Late events can still change " + Text.count(summary.unsealed(), "window") + ".";
         return "Exported " + Text.count(summary.rows(), "row") + " from " + Text.count(summary.windows(), "window")
-                + " and " + Text.count(summary.adjustments(), "adjustment") + ". " + caveat;
+                + ". " + caveat;
     }
 }

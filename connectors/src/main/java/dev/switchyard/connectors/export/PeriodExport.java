@@ -1,19 +1,16 @@
 package dev.switchyard.connectors.export;
 
-import dev.switchyard.cli.Failure;
-import dev.switchyard.client.api.Row;
-import dev.switchyard.client.api.WindowState;
+import dev.switchyard.client.api.ApiException;
+import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.Line;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.rows.SortedRows;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
-import dev.switchyard.protocol.Window;
-import java.io.IOException;
 import java.io.Writer;
-import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -21,38 +18,37 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One row for each tenant, meter and dimensions over a period, adjustments included. It adds up a range of buckets at a
+ * One row for each tenant, meter and dimensions over a period, adjustments included. It merges a range of buckets at a
  * time, and halves a range whose rows do not fit, so its memory does not grow with the number of tenants.
  */
 final class PeriodExport implements Export {
-    private static final int RANGES_AT_ONCE = 8;
-    private static final int FIRST_WIDTH = Partitioner.BUCKETS / RANGES_AT_ONCE;
-    /** A row is held twice, as a sum and as read, at about 400 bytes. This leaves half of the heap. */
-    private static final long ROWS_A_RANGE = Runtime.getRuntime().maxMemory() / (RANGES_AT_ONCE * 1600L);
+    private static final int RANGES_AT_ONCE = 4;
+    private static final int FIRST_WIDTH = 256;
+    /** Leaves room for the replies, for tables that double, and for sorting. */
+    private static final long BYTES_A_RANGE = Runtime.getRuntime().maxMemory() / (8 * RANGES_AT_ONCE);
 
-    private final Reads reads;
+    private static final int TOO_LARGE = 413;
+
+    private final ClusterApi api;
     private final List<Span> spans;
     private final @Nullable String tenant;
     private final ExportFormat format;
     private long rows;
-    private long adjustments;
 
-    /** @param sums null if the rows did not fit */
-    private record Range(int from, int to, @Nullable Sums sums) {}
-
-    private static final class TooManyRows extends RuntimeException {}
+    /** @param merged null if the rows did not fit */
+    private record Range(int from, int to, @Nullable RowTable merged) {}
 
     /** @param spans consecutive */
-    PeriodExport(Reads reads, List<Span> spans, @Nullable String tenant, ExportFormat format) {
-        this.reads = reads;
+    PeriodExport(ClusterApi api, List<Span> spans, @Nullable String tenant, ExportFormat format) {
+        this.api = api;
         this.spans = spans;
         this.tenant = tenant;
         this.format = format;
     }
 
     @Override
-    public Summary writeTo(Writer out) throws IOException {
-        out.write(format.periodHeader());
+    public Summary writeTo(Writer out) {
+        Export.write(out, format.periodHeader());
         if (tenant == null) {
             ExecutorService threads = Executors.newFixedThreadPool(RANGES_AT_ONCE);
             try {
@@ -61,98 +57,63 @@ final class PeriodExport implements Export {
                 threads.shutdownNow();
             }
         } else {
-            write(out, sumOf(tenant));
+            write(out, Objects.requireNonNull(merge("tenant=" + ClusterApi.escape(tenant), false)));
         }
-        out.flush();
-        return new Summary(spans.stream().mapToLong(Span::windows).sum(), rows, adjustments, 0);
+        return new Summary(spans.stream().mapToLong(Span::windows).sum(), rows, 0);
     }
 
-    private void writeAllTenants(Writer out, ExecutorService threads) throws IOException {
+    private void writeAllTenants(Writer out, ExecutorService threads) {
         Deque<CompletableFuture<Range>> ahead = new ArrayDeque<>();
         int width = FIRST_WIDTH;
         for (int next = 0; next < Partitioner.BUCKETS || !ahead.isEmpty(); ) {
             if (next < Partitioner.BUCKETS && ahead.size() < RANGES_AT_ONCE) {
                 int from = next;
-                int to = Math.min(Partitioner.BUCKETS, from + width);
-                ahead.add(CompletableFuture.supplyAsync(() -> sumOf(from, to), threads));
+                int to = from + width;
+                ahead.add(CompletableFuture.supplyAsync(
+                        () -> new Range(from, to, merge("buckets=" + from + "-" + (to - 1), to - from > 1)), threads));
                 next = to;
                 continue;
             }
             Range range = Reads.result(ahead.remove());
-            if (range.sums() == null) {
+            if (range.merged() == null) {
                 ahead.clear();
                 next = range.from();
-                width = (range.to() - range.from()) / 2;
+                width /= 2;
             } else {
-                write(out, range.sums());
+                write(out, range.merged());
             }
         }
     }
 
-    private Sums sumOf(String name) {
-        Sums sums = new Sums();
-        for (Span span : spans) {
-            reads.windowsOf(
-                    name, span, part -> Objects.requireNonNull(part.totals()).forEach(sums::add));
-        }
-        reads.adjustments(spans, name, sums::add);
-        return sums;
-    }
-
-    private Range sumOf(int from, int to) {
-        long maxRows = to - from == 1 ? Long.MAX_VALUE : ROWS_A_RANGE;
-        Sums sums = new Sums();
+    /** Null if the rows do not fit, and can be divided. */
+    private @Nullable RowTable merge(String query, boolean divisible) {
+        RowTable table = new RowTable();
         try {
             for (Span span : spans) {
                 for (long index = 0; index < span.windows(); index++) {
-                    read(span.window(index), from, to, maxRows).forEach(sums::add);
-                    requireAtMost(maxRows, sums.size());
+                    table.addAll(
+                            Bytes.of(api.getBytes(ClusterApi.path(span.window(index)) + "/adjusted-rows?" + query)));
+                    if (divisible && table.memoryBytes() > BYTES_A_RANGE) {
+                        return null;
+                    }
                 }
             }
-            reads.adjustments(spans, null, adjustment -> {
-                int bucket = Partitioner.bucket(adjustment.tenant());
-                if (bucket >= from && bucket < to) {
-                    sums.add(adjustment);
-                    requireAtMost(maxRows, sums.size());
-                }
-            });
-        } catch (TooManyRows e) {
-            return new Range(from, to, null);
+        } catch (ApiException e) {
+            if (divisible && e.status() == TOO_LARGE) {
+                return null;
+            }
+            throw e;
         }
-        return new Range(from, to, sums);
+        return table;
     }
 
-    /** Whole, since a node can fail in the middle of a reply. */
-    private List<Row> read(Window window, int from, int to, long maxRows) {
-        List<Row> read = new ArrayList<>();
-        WindowState state = reads.api()
-                .streamWindow(window, Map.of("buckets", from + "-" + (to - 1)), Duration.ZERO, () -> {
-                    read.clear();
-                    return row -> {
-                        read.add(row);
-                        requireAtMost(maxRows, read.size());
-                    };
-                });
-        if (!state.sealed()) {
-            throw Failure.unknown("window " + window + " was sealed, but no longer reads so");
-        }
-        return read;
-    }
-
-    private static void requireAtMost(long maxRows, int held) {
-        if (held > maxRows) {
-            throw new TooManyRows();
-        }
-    }
-
-    private void write(Writer out, Sums sums) throws IOException {
+    private void write(Writer out, RowTable merged) {
         String shared = format.periodPart(
                 spans.get(0).from(), spans.get(spans.size() - 1).to());
-        for (Line line : sums.inOrder()) {
-            out.write(shared);
-            out.write(format.sumPart(line));
-        }
-        rows += sums.size();
-        adjustments += sums.adjustments();
+        SortedRows sorted = new SortedRows(List.of(merged.encode()));
+        sorted.fold(0, sorted.size(), row -> {
+            Export.write(out, shared + format.sumPart(Line.of(row)));
+            rows++;
+        });
     }
 }

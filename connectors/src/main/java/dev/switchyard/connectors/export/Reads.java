@@ -1,18 +1,14 @@
 package dev.switchyard.connectors.export;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Usage;
 import dev.switchyard.client.api.WindowState;
-import dev.switchyard.connectors.AdjustmentPages;
-import dev.switchyard.protocol.Durations;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The calls that both kinds of export make. */
 record Reads(ClusterApi api) {
@@ -33,18 +29,6 @@ record Reads(ClusterApi api) {
 
     void windowsOf(String tenant, Span span, Consumer<Usage.Part> consumer) {
         span.parts(WINDOWS_A_REQUEST).forEach(part -> usage(tenant, part).forEach(consumer));
-    }
-
-    /** The adjustments to these windows. A null tenant means all. */
-    void adjustments(List<Span> spans, @Nullable String tenant, Consumer<Adjustment> consumer) {
-        AdjustmentPages.read(api, 0, tenant, page -> {
-            for (Adjustment adjustment : page.adjustments()) {
-                long sizeS = Durations.parseSeconds(adjustment.window());
-                if (spans.stream().anyMatch(span -> span.holds(sizeS, adjustment.start()))) {
-                    consumer.accept(adjustment);
-                }
-            }
-        });
     }
 
     static WindowState state(Usage.Part part) {

@@ -30,10 +30,6 @@ public record Span(long sizeS, Instant from, Instant to) {
         return new Window(sizeS, from.getEpochSecond() + index * sizeS);
     }
 
-    boolean holds(long windowSizeS, Instant start) {
-        return windowSizeS == sizeS && !start.isBefore(from) && start.isBefore(to);
-    }
-
     /** Consecutive spans of at most this many windows. */
     Iterable<Span> parts(int maxWindows) {
         Duration step = Duration.ofSeconds(sizeS * maxWindows);

@@ -2,10 +2,10 @@ package dev.switchyard.connectors.export;
 
 import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.Row;
+import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.WindowText;
+import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Window;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -31,7 +31,6 @@ final class WindowExport implements Export {
     private final Map<Instant, String> windowParts = new HashMap<>();
 
     private long rows;
-    private long adjustments;
     private long unsealed;
 
     WindowExport(Reads reads, Span span, @Nullable String tenant, ExportFormat format) {
@@ -42,20 +41,15 @@ final class WindowExport implements Export {
     }
 
     @Override
-    public Summary writeTo(Writer out) throws IOException {
-        out.write(format.windowHeader());
-        try {
-            if (tenant == null) {
-                writeAllTenants(out);
-            } else {
-                writeOneTenant(out, tenant);
-            }
-            reads.adjustments(List.of(span), tenant, adjustment -> write(out, adjustment));
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
+    public Summary writeTo(Writer out) {
+        Export.write(out, format.windowHeader());
+        if (tenant == null) {
+            writeAllTenants(out);
+        } else {
+            writeOneTenant(out, tenant);
         }
-        out.flush();
-        return new Summary(span.windows(), rows, adjustments, unsealed);
+        AdjustmentPages.read(reads.api(), 0, tenant, page -> page.adjustments().forEach(each -> write(out, each)));
+        return new Summary(span.windows(), rows, unsealed);
     }
 
     private void writeOneTenant(Writer out, String name) {
@@ -97,17 +91,15 @@ final class WindowExport implements Export {
     }
 
     private void write(Writer out, Adjustment adjustment) {
-        write(out, Objects.requireNonNull(windowParts.get(adjustment.start())), format.adjustmentPart(adjustment));
-        adjustments++;
+        String shared = windowParts.get(adjustment.start());
+        if (shared != null && Durations.parseSeconds(adjustment.window()) == span.sizeS()) {
+            write(out, shared, format.adjustmentPart(adjustment));
+        }
     }
 
     private void write(Writer out, String shared, String own) {
-        try {
-            out.write(shared);
-            out.write(own);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Export.write(out, shared);
+        Export.write(out, own);
         rows++;
     }
 }

@@ -32,14 +32,28 @@ CREATE TABLE adjustments (
 );
 CREATE INDEX ON adjustments (window_s, window_start);
 
+-- A restated value replaces all before it, and a backfilled one merges. Merging a latest or distinct value needs state
+-- that totals does not hold, so such a value is null rather than wrong.
 CREATE VIEW adjusted_totals AS
 SELECT window_s, window_start, tenant, meter, aggregate, dimensions,
-    sum(count)::bigint AS count, sum(sum) AS sum, sum(without_value)::bigint AS without_value
+    sum(count)::bigint AS count, sum(sum) AS sum, sum(without_value)::bigint AS without_value,
+    CASE
+        WHEN aggregate = 'max' THEN max(value) FILTER (WHERE holds)
+        WHEN aggregate = 'min' OR count(*) FILTER (WHERE holds) = 1 THEN min(value) FILTER (WHERE holds)
+    END AS value
 FROM (
-    SELECT window_s, window_start, tenant, meter, aggregate, dimensions, count, sum, without_value FROM totals
-    UNION ALL
-    SELECT window_s, window_start, tenant, meter, aggregate, dimensions, count, sum, without_value FROM adjustments
-) AS parts
+    SELECT *, position >= max(CASE WHEN reason = 'restated' THEN position ELSE 0 END)
+        OVER (PARTITION BY window_s, window_start, tenant, meter, aggregate, dimensions) AS holds
+    FROM (
+        SELECT window_s, window_start, tenant, meter, aggregate, dimensions, count, sum, without_value, value,
+            0::bigint AS position, ''::text AS reason
+        FROM totals
+        UNION ALL
+        SELECT window_s, window_start, tenant, meter, aggregate, dimensions, count, sum, without_value, value,
+            position, reason
+        FROM adjustments
+    ) AS parts
+) AS marked
 GROUP BY window_s, window_start, tenant, meter, aggregate, dimensions;
 
 UPDATE feed SET format = 2;

@@ -69,7 +69,7 @@ final class WindowRoutes {
         return header == null ? PENDING : Response.json(WindowReply.of(header, view.origin(), true, view.totals()));
     }
 
-    private static @Nullable BucketSet buckets(@Nullable String range) {
+    static @Nullable BucketSet buckets(@Nullable String range) {
         if (range == null) {
             return null;
         }
