@@ -105,7 +105,7 @@ public final class NodeTls {
     }
 
     private static void checkPair(X509Certificate certificate, PrivateKey key) throws GeneralSecurityException {
-        String kind = key.getAlgorithm();
+        String kind = certificate.getPublicKey().getAlgorithm();
         Signature signature = Signature.getInstance(
                 kind.equals("EC") ? "SHA256withECDSA" : kind.equals("RSA") ? "SHA256withRSA" : kind);
         signature.initSign(key);
