@@ -6,12 +6,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shadow's totals for one smallest window beside the owner's, both as of the window's close.
+ * Another version's totals for one window beside the owner's, both as of the same tick.
  *
  * @param version the version that ran in shadow
  * @param complete false if the shadow fell too far behind, and nothing was compared
- * @param rows how many rows either side has in the shadowed buckets; each member of a distinct meter is one
- * @param largest the differences, largest first, at most 100
+ * @param rows how many rows either side has in the shadowed buckets; each member of a distinct meter is one. A large
+ *     guarded window in which nothing differs counts a row each time that it was committed.
+ * @param forbidden how many rows differ by more than the window's guard allows
+ * @param largest the differences, the forbidden and then the largest first, at most 100
  * @param largestShare the greatest difference of a count or sum, as a share of the larger side's magnitude (0 to 2)
  */
 public record Comparison(
@@ -22,13 +24,24 @@ public record Comparison(
         long asOfS,
         int rows,
         int differing,
+        int forbidden,
         double largestShare,
         List<Difference> largest) {
+    Comparison listing(int limit) {
+        return listing(largest.subList(0, Math.min(limit, largest.size())));
+    }
+
+    public Comparison listing(List<Difference> some) {
+        return new Comparison(
+                window, epoch, version, complete, asOfS, rows, differing, forbidden, largestShare, List.copyOf(some));
+    }
+
     /**
      * Each side's sum is its aggregate's result: for a distinct member, 1 if it has that member.
      *
      * @param detail the row's aggregate, dimensions and member, and its events without a value if those differ; null
      *     if there is nothing to say
+     * @param allowed whether the window's guard lets it differ so
      */
     public record Difference(
             String tenant,
@@ -38,5 +51,6 @@ public record Comparison(
             BigDecimal ownerSum,
             long otherCount,
             BigDecimal otherSum,
-            @Nullable String detail) {}
+            @Nullable String detail,
+            boolean allowed) {}
 }

@@ -7,6 +7,7 @@ import dev.switchyard.core.spill.Alignment;
 import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Compares the owners' rows of a window with another computation of it, for shadows and audits. */
 public final class Differences {
     private static final Comparator<Comparison.Difference> BY_SIZE = Comparator.comparing(
-                    (Comparison.Difference row) -> gap(row.ownerSum(), row.otherSum()))
+                    (Comparison.Difference row) -> !row.allowed())
+            .thenComparing(row -> gap(row.ownerSum(), row.otherSum()))
             .thenComparingLong(row -> Math.abs(row.ownerCount() - row.otherCount()))
             .thenComparing(Comparison.Difference::tenant, Comparator.reverseOrder())
             .thenComparing(Comparison.Difference::meter, Comparator.reverseOrder())
@@ -39,6 +41,7 @@ public final class Differences {
     private int rows;
     private int shared;
     private int differing;
+    private int forbidden;
     private double largestShare;
 
     private Differences(Epoch epoch, int limit) {
@@ -84,7 +87,8 @@ public final class Differences {
     private Comparison result(Window window, String version, long asOfS) {
         List<Comparison.Difference> listed =
                 largest.stream().sorted(BY_SIZE.reversed()).toList();
-        return new Comparison(window, epoch.number(), version, true, asOfS, rows, differing, largestShare, listed);
+        return new Comparison(
+                window, epoch.number(), version, true, asOfS, rows, differing, forbidden, largestShare, listed);
     }
 
     /** Of comparisons of one window over different buckets. */
@@ -100,6 +104,7 @@ public final class Differences {
                 any.asOfS(),
                 parts.stream().mapToInt(Comparison::rows).sum(),
                 parts.stream().mapToInt(Comparison::differing).sum(),
+                parts.stream().mapToInt(Comparison::forbidden).sum(),
                 parts.stream().mapToDouble(Comparison::largestShare).max().orElseThrow(),
                 parts.stream()
                         .flatMap(part -> part.largest().stream())
@@ -123,8 +128,23 @@ public final class Differences {
         differing++;
         noteShare(BigDecimal.valueOf(ownerState.count()), BigDecimal.valueOf(otherState.count()));
         noteShare(ownerSum, otherSum);
+        GuardTerms guard = epoch.guard();
+        boolean allowed = guard != null
+                && guard.allows(
+                        table.key(row).meter(),
+                        guard.tolerancePercent() == 0
+                                ? 1
+                                : Math.max(
+                                        share(
+                                                BigDecimal.valueOf(ownerState.count()),
+                                                BigDecimal.valueOf(otherState.count())),
+                                        share(ownerSum, otherSum)));
+        forbidden += allowed ? 0 : 1;
         Comparison.Difference least = largest.size() < limit ? null : largest.peek();
-        if (least != null && gap(ownerSum, otherSum).compareTo(gap(least.ownerSum(), least.otherSum())) < 0) {
+        if (least != null
+                && (allowed != least.allowed()
+                        ? allowed
+                        : gap(ownerSum, otherSum).compareTo(gap(least.ownerSum(), least.otherSum())) < 0)) {
             return;
         }
         String tenant = table.series(row).getString();
@@ -137,7 +157,8 @@ public final class Differences {
                 ownerSum,
                 otherState.count(),
                 otherSum,
-                detail(key, ownerState, otherState)));
+                detail(key, ownerState, otherState),
+                allowed));
         if (largest.size() > limit) {
             largest.remove();
         }
@@ -166,9 +187,15 @@ public final class Differences {
         BigDecimal gap = gap(one, other);
         BigDecimal larger = one.abs().max(other.abs());
         if (gap.doubleValue() > larger.doubleValue() * largestShare * (1 + ROUNDING)) {
-            largestShare = Math.max(
-                    largestShare, gap.divide(larger, MathContext.DECIMAL64).doubleValue());
+            largestShare = Math.max(largestShare, share(one, other));
         }
+    }
+
+    private static double share(BigDecimal one, BigDecimal other) {
+        BigDecimal gap = gap(one, other);
+        return gap.signum() == 0
+                ? 0
+                : gap.divide(one.abs().max(other.abs()), MathContext.DECIMAL64).doubleValue();
     }
 
     private static BigDecimal gap(BigDecimal one, BigDecimal other) {

@@ -123,6 +123,10 @@ final class LaneCursors {
         capS = tickS;
     }
 
+    long capS() {
+        return capS;
+    }
+
     /** Its workers must commit through this tick, whatever windows it has. */
     void keepBusyUntil(long tickS) {
         busyUntilS = Math.max(busyUntilS, tickS);

@@ -31,6 +31,7 @@ public final class LedgerReads {
     private final Restoration restoration;
     private final Shadows shadows;
     private final RootDesk rootDesk;
+    private final Guarding guarding;
     private final long ignoredCommits;
     private final long refusedCommits;
     private final RowSpace space;
@@ -43,6 +44,7 @@ public final class LedgerReads {
             Restoration restoration,
             Shadows shadows,
             RootDesk rootDesk,
+            Guarding guarding,
             long ignoredCommits,
             long refusedCommits,
             RowSpace space) {
@@ -53,6 +55,7 @@ public final class LedgerReads {
         this.restoration = restoration;
         this.shadows = shadows;
         this.rootDesk = rootDesk;
+        this.guarding = guarding;
         this.ignoredCommits = ignoredCommits;
         this.refusedCommits = refusedCommits;
         this.space = space;
@@ -142,7 +145,8 @@ public final class LedgerReads {
         List<Cursors.Cursor> busy = new ArrayList<>();
         progress.lanes().forEach((lane, cursors) -> {
             long cursorS = cursors.cursorS(partition);
-            if (cursorS < Math.max(progress.timeS(), cursors.busyUntilS()) || mayGetWindows(lane)) {
+            if (lane.hasWorker()
+                    && (cursorS < Math.max(progress.timeS(), cursors.busyUntilS()) || mayGetWindows(lane))) {
                 busy.add(new Cursors.Cursor(lane, cursorS));
             }
         });
@@ -164,7 +168,7 @@ public final class LedgerReads {
     public List<Window> expiring(Retention retention) {
         long sealDelayS = Math.max(settings.latenessS(), settings.graceS());
         return retention.windowsS().entrySet().stream()
-                .map(keep -> Window.containing(keep.getKey(), progress.settledS() - sealDelayS - keep.getValue()))
+                .map(keep -> Window.containing(keep.getKey(), progress.allSealedS() - sealDelayS - keep.getValue()))
                 .filter(first -> first.startS() > 0
                         && !archive.isExpired(new Window(first.sizeS(), first.startS() - first.sizeS())))
                 .toList();
@@ -172,7 +176,7 @@ public final class LedgerReads {
 
     public LedgerSummary summary() {
         List<LedgerSummary.LaneProgress> lanes = new ArrayList<>();
-        long forgottenS = progress.settledS() - FORGET_IDLE_AFTER_S;
+        long forgottenS = progress.allSealedS() - FORGET_IDLE_AFTER_S;
         progress.lanes().forEach((lane, cursors) -> {
             if (cursors.busyUntilS() > forgottenS || mayGetWindows(lane)) {
                 lanes.add(cursors.progress(lane, isDrained(lane, cursors)));
@@ -191,6 +195,7 @@ public final class LedgerReads {
                 lanes,
                 recent,
                 shadows.comparisons(),
+                guarding.sealing(),
                 vitals.ignoredCommits(),
                 vitals.refusedCommits(),
                 vitals.memory());
@@ -206,13 +211,15 @@ public final class LedgerReads {
     /** A window that it shares with a slower version is not sealed, however far it has come itself. */
     private boolean isDrained(Lane lane, LaneCursors cursors) {
         if (lane.shadow()) {
-            return shadows.isDrained(lane);
+            return lane.role() == Lane.Role.SHADOW
+                    ? shadows.isDrained(lane)
+                    : cursors.lowestS() >= cursors.busyUntilS();
         }
         return cursors.lowestS() >= cursors.busyUntilS()
                 && progress.routing().epochs().stream()
                         .filter(epoch -> !epoch.buckets(lane).isEmpty())
-                        .flatMap(epoch -> epoch.owners().keySet().stream().map(Lane::owner))
-                        .allMatch(partner -> progress.lowestS(partner) >= cursors.busyUntilS());
+                        .flatMap(epoch -> epoch.owners().keySet().stream())
+                        .allMatch(partner -> progress.sealedS(partner) >= cursors.busyUntilS());
     }
 
     private LedgerSummary.WindowState state(Window window) {

@@ -4,7 +4,9 @@ import dev.switchyard.core.Log;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -13,7 +15,6 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ public final class LedgerState {
     private final Restoration restoration;
     private final WindowBook book;
     private final Shadows shadows;
+    private final Guarding guarding;
     private final RootDesk rootDesk;
     private final Consumer<String> alarm;
     private @Nullable LedgerLeader leader;
@@ -70,7 +72,8 @@ public final class LedgerState {
         restoration = new Restoration(settings, progress, awaitsRestore);
         book = new WindowBook(settings, progress, archive, restoration, space);
         shadows = new Shadows(settings, progress.isRoot(), space);
-        rootDesk = new RootDesk(progress, book, shadows, archive);
+        guarding = new Guarding(settings, progress, space, book);
+        rootDesk = new RootDesk(progress, book, shadows, archive, guarding);
     }
 
     /** Rows go to files to stay within it. If even their indexes pass it, {@link Cursors#toFeed} holds workers back. Replicas need not agree on it. */
@@ -82,15 +85,13 @@ public final class LedgerState {
         LedgerEntry entry = LedgerEntry.decode(bytes);
         Advance advance = entry.advance();
         if (advance != null && advance.joins(timeS(), epoch())) {
-            progress.addEpochs(advance.epochs());
-            Arrays.stream(advance.ticksS())
-                    .filter(tickS -> tickS > timeS())
-                    .forEach(tickS -> progress.tick(tickS, shadows));
+            advance(advance);
         }
         entry.commits().forEach(this::take);
         entry.reports().forEach(rootDesk::take);
         entry.root().forEach(everywhere -> shardDesk().followRoot(everywhere));
         if (entry.movesCursors()) {
+            guarding.settle();
             book.settle();
             shadows.settle(timeS(), progress.routing(), progress::isFinal, progress::lowestS);
         }
@@ -104,10 +105,29 @@ public final class LedgerState {
         }
     }
 
+    private void advance(Advance advance) {
+        for (Epoch epoch : advance.epochs()) {
+            if (epoch.number() > epoch()) {
+                progress.addEpoch(epoch);
+                guarding.addEpoch(epoch);
+            }
+        }
+        for (long tickS : advance.ticksS()) {
+            if (tickS > timeS()) {
+                progress.tick(tickS, shadows);
+                guarding.tick(tickS);
+            }
+        }
+    }
+
     private void take(Commit chunk) {
         LaneCursors cursors = progress.lanes().get(chunk.lane());
         // Before its tick, the epochs that decide its rows may be missing.
-        if (!progress.holds(chunk.partition()) || cursors == null || chunk.toS() > timeS() || !cursors.isNext(chunk)) {
+        if (!progress.holds(chunk.partition())
+                || cursors == null
+                || chunk.toS() > timeS()
+                || !cursors.isNext(chunk)
+                || guarding.isOutdated(chunk)) {
             ignoredCommits += chunk.last() ? 1 : 0;
             return;
         }
@@ -156,11 +176,9 @@ public final class LedgerState {
     }
 
     private List<Window> windowsAround(Lane lane, Window smallest) {
-        return lane.shadow()
-                ? List.of(smallest)
-                : settings.windowsS().stream()
-                        .map(sizeS -> Window.containing(sizeS, smallest.startS()))
-                        .toList();
+        return Routing.sizesOf(lane, settings).stream()
+                .map(sizeS -> Window.containing(sizeS, smallest.startS()))
+                .toList();
     }
 
     private BucketSet bucketsOf(Lane lane, Window window) {
@@ -171,7 +189,9 @@ public final class LedgerState {
         if (!commit.lane().shadow()) {
             book.add(share.window, commit, share.rows);
         }
-        if (commit.fromS() < settings.closesAtS(share.window)) {
+        guarding.add(share.window, commit, share.rows);
+        boolean onTrial = !commit.lane().shadow() || commit.lane().role() == Lane.Role.SHADOW;
+        if (onTrial && commit.fromS() < settings.closesAtS(share.window)) {
             shadows.add(share.window, progress.routing().at(share.window.startS()), commit.lane(), share.rows);
         }
     }
@@ -194,6 +214,7 @@ public final class LedgerState {
                 restoration,
                 shadows,
                 rootDesk,
+                guarding,
                 ignoredCommits,
                 refusedCommits,
                 space);
@@ -204,7 +225,7 @@ public final class LedgerState {
     }
 
     ShardDesk shardDesk() {
-        return new ShardDesk(progress.group().shard(), progress, book, shadows);
+        return new ShardDesk(progress.group().shard(), progress, book, shadows, guarding);
     }
 
     /** Starts to lead. The nonce must be far from every other leader's, past and future. */
@@ -241,6 +262,7 @@ public final class LedgerState {
         if (progress.isRoot()) {
             rootDesk.write(out);
         }
+        guarding.write(out);
         frames.accept(out.bytes());
         book.write(frames);
     }
@@ -255,6 +277,9 @@ public final class LedgerState {
         restoration.read(in);
         if (progress.isRoot()) {
             rootDesk.read(in);
+        }
+        if (!space.hasRowsInline()) { // Releases up to 0.2 had neither.
+            guarding.read(in);
         }
         book.read(frames);
         space.discardUntaken();

@@ -11,7 +11,7 @@ import java.util.List;
  * @param epoch the newest epoch that it has
  * @param lanes every lane that an epoch has named, but for those that drained over an hour ago
  * @param recent the states of the newest opened windows of each size, oldest first
- * @param comparisons the newest ones, oldest first
+ * @param comparisons the newest ones of shadows on trial, oldest first
  */
 public record LedgerSummary(
         long timeS,
@@ -19,6 +19,7 @@ public record LedgerSummary(
         List<LaneProgress> lanes,
         List<WindowState> recent,
         List<Comparison> comparisons,
+        Sealing sealing,
         long ignoredCommits,
         long refusedCommits,
         Memory memory) {

@@ -2,6 +2,8 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.spill.RunSet;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
@@ -15,7 +17,8 @@ import java.util.stream.Stream;
 
 /** A window that has rows and is not sealed. Amendments wait here unseen until every owner has committed their tick. */
 final class LiveWindow {
-    private record Amendment(long tickS, String version, String build, SpillTable rows) {}
+    /** @param replaces the buckets whose earlier rows it takes the place of; mostly none */
+    private record Amendment(long tickS, String version, String build, SpillTable rows, BucketSet replaces) {}
 
     final Window window;
 
@@ -47,7 +50,26 @@ final class LiveWindow {
                 return;
             }
         }
-        await(new Amendment(tickS, version, build, space.table())).add(rows);
+        await(new Amendment(tickS, version, build, space.table(), BucketSet.NONE))
+                .add(rows);
+    }
+
+    /** Takes a table in the place of some buckets' rows, of which readers have seen none. */
+    void replace(String version, String build, BucketSet buckets, SpillTable rows) {
+        table.drop(buckets);
+        table.takeAll(rows);
+        credit(version, build);
+    }
+
+    /** The same as an amendment, for all rows from before its tick. */
+    void replaceAt(long tickS, String version, String build, BucketSet buckets, SpillTable rows) {
+        waiting.computeIfAbsent(tickS, absent -> new ArrayList<>())
+                .add(0, new Amendment(tickS, version, build, rows, buckets));
+    }
+
+    /** Whether it has shown an amendment after that tick. */
+    boolean isPast(long tickS) {
+        return !amendedAtS.isEmpty() && amendedAtS.get(amendedAtS.size() - 1) > tickS;
     }
 
     /** Shows the amendments through a tick, each tick as one new version. Returns whether there were any. */
@@ -56,6 +78,9 @@ final class LiveWindow {
         while (!waiting.isEmpty() && waiting.firstKey() <= throughS) {
             Map.Entry<Long, List<Amendment>> tick = waiting.pollFirstEntry();
             for (Amendment amendment : tick.getValue()) {
+                if (!amendment.replaces.isEmpty()) {
+                    table.drop(amendment.replaces);
+                }
                 table.takeAll(amendment.rows);
                 credit(amendment.version, amendment.build);
             }
@@ -78,10 +103,14 @@ final class LiveWindow {
 
     /** As {@link #rows}, with the waiting amendments through a tick. */
     RunSet rowsThrough(long tickS) {
-        Stream<SpillTable> amendments = amendments(waiting.headMap(tickS, true)).map(Amendment::rows);
-        return RunSet.join(Stream.concat(Stream.of(table), amendments)
-                .map(SpillTable::rows)
-                .toList());
+        List<RunSet> parts = new ArrayList<>(List.of(table.rows()));
+        for (Amendment amendment : amendments(waiting.headMap(tickS, true)).toList()) {
+            if (!amendment.replaces.isEmpty()) {
+                parts.replaceAll(part -> part.only(amendment.replaces.complement()));
+            }
+            parts.add(amendment.rows.rows());
+        }
+        return RunSet.join(parts);
     }
 
     /** What a version has added after a tick at which nothing later was revealed: amendments only through another. */
@@ -123,10 +152,10 @@ final class LiveWindow {
 
     void write(Encoder out) {
         table.write(header(false, 0, 0).write(out));
-        out.putList(
-                amendments(waiting).toList(),
-                each -> each.rows.write(
-                        out.putVarint(each.tickS).putString(each.version).putString(each.build)));
+        out.putList(amendments(waiting).toList(), each -> {
+            each.rows.write(out.putVarint(each.tickS).putString(each.version).putString(each.build));
+            out.putBytes(Bytes.of(each.replaces.toBytes()));
+        });
     }
 
     static LiveWindow read(Decoder in, RowSpace space) {
@@ -140,7 +169,10 @@ final class LiveWindow {
                         each.getVarint(),
                         each.getString(),
                         each.getString(),
-                        space.table().read(each)))
+                        space.table().read(each),
+                        space.hasRowsInline()
+                                ? BucketSet.NONE
+                                : BucketSet.fromBytes(each.getBytes().copy())))
                 .forEach(live::await);
         return live;
     }

@@ -50,10 +50,6 @@ final class Progress {
     }
 
     /** A lane's cursors start with its first epoch, which precedes every tick at which it can have a row. */
-    void addEpochs(List<Epoch> epochs) {
-        epochs.stream().filter(epoch -> epoch.number() > routing.newestNumber()).forEach(this::addEpoch);
-    }
-
     void addEpoch(Epoch epoch) {
         routing = routing.with(List.of(epoch));
         recent = recent.with(List.of(epoch));
@@ -93,6 +89,19 @@ final class Progress {
         return lanes;
     }
 
+    /** Whether an epoch gives the lane windows that are not yet due to seal, opened or not. */
+    boolean isRecent(Lane lane) {
+        return recent.epochs().stream().anyMatch(epoch -> !epoch.buckets(lane).isEmpty());
+    }
+
+    /** Whether this shard has every row that the window can show at that tick, which may be after its time to seal. */
+    boolean hasRowsHere(Window window, long tickS) {
+        return tickS <= timeS
+                && committedHereS(window) >= Math.min(tickS, settings.sealsAtS(window))
+                && routing.at(window.startS()).owners().keySet().stream()
+                        .allMatch(owner -> cursors(Lane.owner(owner)).capS() >= tickS);
+    }
+
     boolean hasOpened(Window window) {
         return timeS > 0 && window.startS() <= timeS;
     }
@@ -121,7 +130,7 @@ final class Progress {
     }
 
     /** The same for this shard's partitions alone. */
-    long committedHereS(Window window) {
+    private long committedHereS(Window window) {
         return committedS(window, cursors -> cursors.lowestS(group.shard()));
     }
 

@@ -15,14 +15,16 @@ final class RootDesk {
     private final WindowBook book;
     private final Shadows shadows;
     private final Archive archive;
+    private final Guarding guarding;
     /** By shard. */
     private final Map<Integer, LedgerVitals> vitals = new TreeMap<>();
 
-    RootDesk(Progress progress, WindowBook book, Shadows shadows, Archive archive) {
+    RootDesk(Progress progress, WindowBook book, Shadows shadows, Archive archive, Guarding guarding) {
         this.progress = progress;
         this.book = book;
         this.shadows = shadows;
         this.archive = archive;
+        this.guarding = guarding;
     }
 
     void take(ShardReport report) {
@@ -31,11 +33,17 @@ final class RootDesk {
             report.lanes().forEach(lane -> take(report.shard(), lane));
             report.comparisons().forEach(part -> shadows.addPart(report.shard(), part));
             vitals.put(report.shard(), report.vitals());
+            if (report.guarded() != null) {
+                guarding.take(report.shard(), report.guarded());
+            }
         }
     }
 
     private void take(int shard, LaneReport report) {
-        LaneCursors cursors = progress.cursors(report.lane());
+        LaneCursors cursors = progress.lanes().get(report.lane());
+        if (cursors == null) {
+            return; // A replay that is over, or a guard that was waived.
+        }
         long knownS = cursors.lowestS(shard);
         report.marks().stream()
                 .filter(mark -> mark.tickS() > knownS)
@@ -53,7 +61,12 @@ final class RootDesk {
         List<Window> firstKept = archive.keptFromS().entrySet().stream()
                 .map(kept -> new Window(kept.getKey(), kept.getValue()))
                 .toList();
-        return new Standing(lanes, shadows.awaitedFrom(shard), firstKept);
+        return new Standing(
+                lanes,
+                shadows.awaitedFrom(shard),
+                firstKept,
+                progress.routing().newestNumber(),
+                guarding.newestFinding(shard));
     }
 
     LedgerVitals withShards(LedgerVitals own) {

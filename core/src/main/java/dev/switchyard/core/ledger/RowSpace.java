@@ -3,8 +3,10 @@ package dev.switchyard.core.ledger;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.RowFiles;
+import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.spill.Run;
 import dev.switchyard.core.spill.RunWriter;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -63,6 +65,13 @@ public final class RowSpace {
     /** Its memory is reported apart. */
     SpillTable shadowTable() {
         return add(true);
+    }
+
+    /** It reads every row. */
+    SpillTable copyOf(Rows rows) {
+        SpillTable copy = shadowTable();
+        rows.pages(BucketSet.ALL).forEach(page -> copy.add(Share.all(page.rows())));
+        return copy;
     }
 
     private SpillTable add(boolean shadow) {

@@ -141,7 +141,7 @@ final class Shadows {
         }
         boolean givesUp = timeS > givesUpAtS(each.window);
         if (givesUp && ownersDone) { // Otherwise the delay says nothing about the shadow.
-            finish(new Comparison(each.window, epoch.number(), version, false, closesAtS, 0, 0, 0, List.of()));
+            finish(new Comparison(each.window, epoch.number(), version, false, closesAtS, 0, 0, 0, 0, List.of()));
         }
         return givesUp;
     }

@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** A shard's side of its exchange with the root. */
-record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows) {
+record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows, Guarding guarding) {
     // These keep a report within a log entry after the root has been away for long. The rest follows in the next one.
     private static final int MAX_MARKS_OF_A_LANE = 1_000;
     private static final int MAX_COMPARISONS = 2;
@@ -27,7 +27,7 @@ record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows)
                 .toList();
         List<LaneReport> lanes =
                 root.lanes().stream().filter(this::isNeeded).map(this::report).toList();
-        return new ShardReport(shard, progress.timeS(), lanes, awaited, vitals);
+        return new ShardReport(shard, progress.timeS(), lanes, awaited, vitals, guarding.report(root.newestFinding()));
     }
 
     /** The root itself carries the cursors of a lane that has nothing left to commit. */

@@ -3,6 +3,7 @@ package dev.switchyard.core.ledger;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Window;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard tells the root of the commits that it has applied: all but their rows. It states facts and not steps, so
@@ -10,9 +11,18 @@ import java.util.List;
  *
  * @param timeS the shard's log time
  * @param comparisons over the shard's buckets alone
+ * @param guarded null in entries up to release 0.2
  */
 public record ShardReport(
-        int shard, long timeS, List<LaneReport> lanes, List<Comparison> comparisons, LedgerVitals vitals) {
+        int shard,
+        long timeS,
+        List<LaneReport> lanes,
+        List<Comparison> comparisons,
+        LedgerVitals vitals,
+        @Nullable Guarded guarded) {
+    /** What the shard's guards have found: every breach that stands, and the next findings that the root lacks. */
+    public record Guarded(List<Breach> breaches, List<Finding> findings) {}
+
     /**
      * One lane's progress.
      *

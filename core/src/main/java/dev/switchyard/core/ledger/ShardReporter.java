@@ -53,6 +53,9 @@ public final class ShardReporter {
         sending = false;
         failing = false;
         standing = newest;
+        if (newest.epoch() > state.epoch()) {
+            return; // That epoch may hold windows which these cursors would seal.
+        }
         leader.followRoot(newest.lanes().stream()
                 .map(each -> new Cursors.Cursor(each.lane(), Math.max(0, each.everywhereS() - STAY_BEHIND_S)))
                 .toList());

@@ -2,9 +2,9 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -44,15 +44,6 @@ record Share(Bytes rows, BucketSet buckets) {
 
     /** As a block of their own. */
     Bytes own() {
-        if (buckets.equals(BucketSet.ALL)) {
-            return rows;
-        }
-        Encoder kept = new Encoder(rows.length());
-        for (RowReader row = new RowReader(rows); row.next(); ) {
-            if (buckets.contains(row.bucket())) {
-                row.copyTo(kept);
-            }
-        }
-        return kept.bytes();
+        return buckets.equals(BucketSet.ALL) ? rows : RunSet.rowsIn(buckets, rows);
     }
 }

@@ -72,13 +72,6 @@ final class SpillTable {
         add(Share.all(rest));
     }
 
-    /** It reads every row. */
-    SpillTable copy() {
-        SpillTable copy = shadow ? space.shadowTable() : space.table();
-        rows().pages(BucketSet.ALL).forEach(page -> copy.add(Share.all(page.rows())));
-        return copy;
-    }
-
     /** Removes the rows of some buckets. */
     void drop(BucketSet buckets) {
         BucketSet kept = buckets.complement();

@@ -9,9 +9,12 @@ import java.util.List;
  *
  * @param awaited the comparisons for which it lacks this shard's part
  * @param firstKept for each size, the first window that retention has kept
+ * @param epoch the newest that the root has
+ * @param newestFinding the number of the last that it has from this shard
  */
-public record Standing(List<LaneStanding> lanes, List<Awaited> awaited, List<Window> firstKept) {
-    public static final Standing UNKNOWN = new Standing(List.of(), List.of(), List.of());
+public record Standing(
+        List<LaneStanding> lanes, List<Awaited> awaited, List<Window> firstKept, long epoch, long newestFinding) {
+    public static final Standing UNKNOWN = new Standing(List.of(), List.of(), List.of(), 0, 0);
 
     /**
      * How far the root knows a lane to have committed.

@@ -6,7 +6,9 @@ import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.spill.RunSet;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -20,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -63,6 +66,36 @@ final class WindowBook {
         return live.computeIfAbsent(window, absent -> new LiveWindow(window, space));
     }
 
+    /**
+     * Puts a table in the place of a version's rows through the order's tick. A window that had closed by then gets a new
+     * version for it, unless the rows are the same.
+     */
+    void replace(Window window, LedgerOrder order, long shownAtS, BucketSet buckets, SpillTable rows) {
+        LiveWindow held = live.get(window);
+        boolean closed = settings.closesAtS(window) <= order.atS();
+        RunSet old = held == null ? RunSet.NONE : held.rowsThrough(order.atS()).only(buckets);
+        if (Differences.between(
+                                window,
+                                progress.routing().at(window.startS()),
+                                order.version(),
+                                order.atS(),
+                                old,
+                                rows.rows(),
+                                1)
+                        .differing()
+                == 0) {
+            rows.discard();
+        } else if (closed) {
+            open(window).replaceAt(shownAtS, order.version(), order.build(), buckets, rows);
+        } else {
+            open(window).replace(order.version(), order.build(), buckets, rows);
+        }
+    }
+
+    Set<Window> liveWindows() {
+        return live.keySet();
+    }
+
     /** On the root: notes rows that a shard holds. */
     void mark(String version, Mark mark) {
         LiveWindow target = open(mark.window());
@@ -92,8 +125,9 @@ final class WindowBook {
             if (committedS < settings.closesAtS(each.window)) {
                 continue;
             }
-            boolean seals = committedS >= settings.sealsAtS(each.window);
-            boolean amended = each.reveal(lastTickShown(each.window, committedS));
+            boolean seals = progress.isSealed(each.window);
+            // After an outage or a hold, the last amendment is later than the time to seal.
+            boolean amended = each.reveal(seals ? Long.MAX_VALUE : committedS);
             boolean appears = each.position == 0 && each.hasRows();
             if (appears && each.window.sizeS() == settings.smallestS()) {
                 noteTraffic(each);
@@ -107,11 +141,6 @@ final class WindowBook {
                 windows.remove();
             }
         }
-    }
-
-    /** After an outage, the tick that seals a window, and so its last amendment, is later than its sealing time. */
-    private long lastTickShown(Window window, long asOfS) {
-        return asOfS >= settings.sealsAtS(window) ? Long.MAX_VALUE : asOfS;
     }
 
     private void noteTraffic(LiveWindow window) {
@@ -130,22 +159,17 @@ final class WindowBook {
 
     void expireBefore(Window first) {
         Window last = new Window(first.sizeS(), first.startS() - first.sizeS());
-        if (settings.sealsAtS(last) <= progress.settledS() && !archive.isExpired(last) && !restoration.isAwaited()) {
+        if (settings.sealsAtS(last) <= progress.allSealedS() && !archive.isExpired(last) && !restoration.isAwaited()) {
             archive.dropBefore(first);
         }
     }
 
     boolean isFinal(Window window) {
-        return hasReached(window, settings.closesAtS(window));
+        return !restoration.hides(window) && (progress.isFinal(window) || restoration.eraOf(window) != null);
     }
 
     boolean isSealed(Window window) {
-        return hasReached(window, settings.sealsAtS(window));
-    }
-
-    private boolean hasReached(Window window, long tickS) {
-        return !restoration.hides(window)
-                && (progress.committedS(window) >= tickS || restoration.eraOf(window) != null);
+        return !restoration.hides(window) && (progress.isSealed(window) || restoration.eraOf(window) != null);
     }
 
     /** Null until the window opens. */
@@ -160,7 +184,7 @@ final class WindowBook {
                 : null;
     }
 
-    /** Null while pending. A sealed window's lacks the ticks of its amendments. */
+    /** Null while pending. A sealed window's has the tick of only its last amendment. */
     @Nullable
     WindowHeader header(Window window) {
         if (!isFinal(window)) {
@@ -177,7 +201,7 @@ final class WindowBook {
 
     private WindowHeader finalHeader(Window window, @Nullable LiveWindow held) {
         boolean sealed = isSealed(window);
-        long asOfS = sealed ? settings.sealsAtS(window) : progress.committedS(window);
+        long asOfS = Math.min(settings.sealsAtS(window), sealed ? Long.MAX_VALUE : progress.committedS(window));
         long epoch = Objects.requireNonNull(epoch(window)).number();
         return held == null
                 ? new WindowHeader(window, 1, sealed, asOfS, epoch, 0, List.of(), Map.of())
@@ -205,18 +229,24 @@ final class WindowBook {
     @Nullable
     Supplier<WindowRows> readAsOf(AsOf wanted, @Nullable String tenant) {
         Window window = wanted.window();
-        long throughS = lastTickShown(window, wanted.tickS());
-        boolean reached = progress.committedHereS(window) >= wanted.tickS() || restoration.eraOf(window) != null;
-        if (!reached || restoration.hides(window) || progress.committedS(window) > throughS) {
-            return null;
-        }
+        long throughS = wanted.tickS();
         LiveWindow held = live.get(window);
         if (held == null && isSealed(window)) {
-            return read(window, tenant, false);
+            boolean same = wanted.sealed() || !isAmendedAfter(archive.header(window, false), throughS);
+            return same ? read(window, tenant, false) : null;
+        }
+        if (restoration.hides(window)
+                || !progress.hasRowsHere(window, throughS)
+                || (held != null && held.isPast(throughS))) {
+            return null;
         }
         Rows rows = held == null ? RunSet.NONE : held.rowsThrough(throughS);
         return () -> new WindowRows(
                 window, null, false, Origin.OWN, Selection.of(tenant).from(rows).toList());
+    }
+
+    private static boolean isAmendedAfter(@Nullable WindowHeader header, long tickS) {
+        return header != null && header.amendedAtS().stream().anyMatch(amendedAtS -> amendedAtS > tickS);
     }
 
     long position() {

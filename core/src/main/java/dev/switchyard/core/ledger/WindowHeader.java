@@ -45,7 +45,7 @@ public record WindowHeader(
         return read(in, true);
     }
 
-    /** Unless {@code traced}, it leaves out the amendments' ticks. */
+    /** Unless {@code traced}, it leaves out the ticks of all amendments but the last, which {@link AsOf} needs. */
     static WindowHeader read(Decoder in, boolean traced) {
         Window window = new Window(in.getVarint(), in.getSigned());
         return new WindowHeader(
@@ -64,7 +64,7 @@ public record WindowHeader(
         long tickS = fromS;
         for (int left = in.getInt(); left > 0; left--) {
             tickS += in.getSigned();
-            if (kept) {
+            if (kept || left == 1) {
                 ticksS.add(tickS);
             }
         }

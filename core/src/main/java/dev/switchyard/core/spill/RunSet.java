@@ -25,6 +25,23 @@ public record RunSet(List<Run> runs, List<Bytes> loose) implements Rows {
                 parts.stream().flatMap(part -> part.loose.stream()).toList());
     }
 
+    /** The rows of some buckets. */
+    public RunSet only(BucketSet buckets) {
+        return new RunSet(
+                runs.stream().map(run -> run.only(buckets)).toList(),
+                loose.stream().map(block -> rowsIn(buckets, block)).toList());
+    }
+
+    public static Bytes rowsIn(BucketSet buckets, Bytes block) {
+        Encoder kept = new Encoder(block.length());
+        for (RowReader row = new RowReader(block); row.next(); ) {
+            if (buckets.contains(row.bucket())) {
+                row.copyTo(kept);
+            }
+        }
+        return kept.bytes();
+    }
+
     @Override
     public Source<Page> pages(BucketSet buckets) {
         return PageMerge.of(grouped().stream().map(run -> run.pages(buckets)).toList());

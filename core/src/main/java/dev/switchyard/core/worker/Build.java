@@ -12,4 +12,19 @@ import org.jspecify.annotations.Nullable;
 public record Build(String id, @Nullable String jarSha256, Map<String, String> settings) {
     /** For how long at most a node lets a build compute after it has learned of a patch. */
     public static final long HANDOVER_MS = 25_000;
+
+    private static final String BEFORE_REVISION = "-b";
+
+    public static String id(String version, long revision) {
+        return version + BEFORE_REVISION + revision;
+    }
+
+    /** For two ids of one version. */
+    public static boolean isOlder(String id, String otherId) {
+        return revision(id) < revision(otherId);
+    }
+
+    private static long revision(String id) {
+        return Long.parseLong(id.substring(id.lastIndexOf(BEFORE_REVISION) + BEFORE_REVISION.length()));
+    }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.ledger.Comparison;
 import dev.switchyard.core.ledger.LedgerSummary;
+import dev.switchyard.core.ledger.Sealing;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
@@ -276,6 +277,7 @@ final class Rig {
                             timeS,
                             rows,
                             differingShare > 0 ? 1 : 0,
+                            differingShare > 0 ? 1 : 0,
                             differingShare,
                             List.of())));
         }
@@ -289,6 +291,10 @@ final class Rig {
                     long busyUntilS = routing.busyUntilS(lane, timeS, settings);
                     lanes.add(new LedgerSummary.LaneProgress(lane, cursorsS, busyUntilS, cursorsS[0] >= busyUntilS));
                 });
+        Map<String, Long> sealedS = new TreeMap<>();
+        lanes.stream()
+                .filter(lane -> !lane.lane().shadow())
+                .forEach(lane -> sealedS.put(lane.lane().version(), lane.cursorsS()[0]));
         leader.observe(
                 new LedgerSummary(
                         timeS,
@@ -296,6 +302,7 @@ final class Rig {
                         lanes,
                         List.of(),
                         List.copyOf(comparisons),
+                        new Sealing(sealedS, Map.of(), List.of(), List.of()),
                         0,
                         0,
                         new LedgerSummary.Memory(0, 1, false)),

@@ -64,7 +64,7 @@ class SpillTableTest {
                 background.remove().run();
             }
         }
-        SpillTable copy = table.copy();
+        SpillTable copy = space.copyOf(table.rows());
         assertHolds(table.rows(), expected);
         table.discard();
         assertHolds(copy.rows(), expected);

@@ -1,0 +1,225 @@
+package dev.switchyard.core.ledger;
+
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Replaces all that a version has committed to its unsealed windows through one tick, with a replay's rows or its guard's.
+ * To readers and to the root, that is one more amendment at the next tick. Until it is in place the version's cursors seem
+ * to stand at that tick, so that no window passes it.
+ */
+final class Replacements {
+    private final Settings settings;
+    private final Progress progress;
+    private final RowSpace space;
+    private final WindowBook book;
+    private final GuardedWindows guarded;
+    private final Map<String, Replacement> underWay = new TreeMap<>();
+    /** By version, its last order to replace. An earlier build may still be running, and its later commits must not count. */
+    private final Map<String, LedgerOrder> fences = new TreeMap<>();
+
+    Replacements(Settings settings, Progress progress, RowSpace space, WindowBook book, GuardedWindows guarded) {
+        this.settings = settings;
+        this.progress = progress;
+        this.space = space;
+        this.book = book;
+        this.guarded = guarded;
+    }
+
+    void obey(long epoch, LedgerOrder order) {
+        String version = order.version();
+        switch (order.kind()) {
+            case HOLD -> hold(new Replacement(epoch, order, space));
+            case REPLACE -> beginReplacing(order);
+            case RELEASE -> end(version);
+            case WAIVE -> guarded.waive(version);
+        }
+    }
+
+    private void hold(Replacement replacement) {
+        String version = replacement.order.version();
+        Replacement earlier = underWay.put(version, replacement);
+        if (earlier != null) {
+            dropRows(earlier);
+        }
+        progress.hold(version);
+        Long afterS = replacement.order.replayAfterS();
+        if (afterS != null) {
+            progress.addLane(replacement.replayLane(), afterS).keepBusyUntil(Long.MAX_VALUE);
+        }
+    }
+
+    private void beginReplacing(LedgerOrder order) {
+        Replacement replacement = underWay.get(order.version());
+        if (replacement != null) {
+            replacement.order = order;
+            fences.put(order.version(), order);
+            // Otherwise the root would carry an idle version's cursors past the tick without the shards' word.
+            progress.cursors(Lane.owner(order.version())).keepBusyUntil(order.atS() + 1);
+            cap(replacement);
+        }
+    }
+
+    private void cap(Replacement replacement) {
+        boolean waits = replacement.isOrdered() && !replacement.done && !progress.isRoot();
+        progress.cursors(Lane.owner(replacement.order.version()))
+                .capAt(waits ? replacement.order.atS() : Long.MAX_VALUE);
+    }
+
+    private void end(String version) {
+        Replacement ended = underWay.remove(version);
+        if (ended != null) {
+            dropRows(ended);
+        }
+        progress.release(version);
+    }
+
+    private void dropRows(Replacement replacement) {
+        replacement.discard();
+        progress.lanes().remove(replacement.replayLane());
+    }
+
+    void tick(long tickS) {
+        for (Replacement each : underWay.values()) {
+            if (each.isOrdered() && each.shownAtS == 0 && tickS > each.order.atS()) {
+                each.shownAtS = tickS;
+            }
+        }
+    }
+
+    /** Whether a commit comes from a build that was patched, for rows that must be the new build's. */
+    boolean isOutdated(Commit commit) {
+        String version = commit.lane().version();
+        Replacement replacement = underWay.get(version);
+        if (commit.lane().role() == Lane.Role.REPLAY && replacement != null) {
+            return Build.isOlder(commit.build(), replacement.order.build());
+        }
+        LedgerOrder fence = fences.get(version);
+        return !commit.lane().shadow()
+                && fence != null
+                && commit.toS() > fence.atS()
+                && Build.isOlder(commit.build(), fence.build());
+    }
+
+    /** Takes an owner's or a replay's rows. */
+    void add(Window window, Commit commit, Share rows) {
+        Replacement replacement = underWay.get(commit.lane().version());
+        if (replacement == null || replacement.done) {
+            return;
+        }
+        if (commit.lane().role() == Lane.Role.REPLAY) {
+            if (replacement.replays(window) && !replacement.isLater(commit)) {
+                replacement.addReplayed(window, rows);
+            }
+        } else if (replacement.isLater(commit) && commit.fromS() < settings.closesAtS(window)) {
+            replacement.addLater(window, rows);
+        }
+    }
+
+    /** For {@link GuardedWindows#settle}. */
+    long replacedThroughS(String version) {
+        Replacement replacement = underWay.get(version);
+        if (replacement == null || replacement.done) {
+            return -1;
+        }
+        return replacement.isOrdered() ? replacement.order.atS() : Long.MAX_VALUE;
+    }
+
+    void settle() {
+        for (Replacement each : List.copyOf(underWay.values())) {
+            if (each.shownAtS != 0 && !each.done && !progress.isRoot() && hasAllRows(each)) {
+                replaceAll(each);
+            }
+            if (each.isOrdered() && progress.lowestS(Lane.owner(each.order.version())) > each.order.atS()) {
+                end(each.order.version());
+            }
+        }
+    }
+
+    private boolean hasAllRows(Replacement replacement) {
+        LedgerOrder order = replacement.order;
+        Stream<Lane> guards = guarded.guardsOf(order.version()).stream()
+                .filter(terms -> suppliesRows(terms, order))
+                .map(GuardTerms::baseLane);
+        return Stream.concat(Stream.of(Lane.owner(order.version()), replacement.replayLane()), guards)
+                .filter(progress.lanes()::containsKey)
+                .allMatch(lane -> progress.lowestHereS(lane) >= order.atS());
+    }
+
+    private static boolean suppliesRows(GuardTerms terms, LedgerOrder order) {
+        return terms.base().equals(order.like());
+    }
+
+    private void replaceAll(Replacement replacement) {
+        LedgerOrder order = replacement.order;
+        Set<Window> windows = new TreeSet<>(book.liveWindows());
+        windows.addAll(guarded.windows());
+        windows.addAll(replacement.replayedWindows());
+        for (Window window : windows) {
+            BucketSet buckets = progress.routing().at(window.startS()).buckets(Lane.owner(order.version()));
+            if (!buckets.isEmpty()
+                    && window.startS() <= order.atS()
+                    && !Sealing.covers(order.sealedS(), window, progress.routing(), settings)) {
+                replace(replacement, window, buckets);
+            }
+        }
+        replacement.done = true;
+        dropRows(replacement);
+        cap(replacement);
+    }
+
+    private void replace(Replacement replacement, Window window, BucketSet buckets) {
+        LedgerOrder order = replacement.order;
+        GuardedWindow guard = guarded.of(window, order.version());
+        if (guard != null) {
+            guard.foldThrough(order.atS());
+        }
+        SpillTable rows;
+        if (guard != null && suppliesRows(guard.terms, order)) {
+            rows = space.copyOf(guard.baseRows());
+            guard.replaced(order.atS(), null);
+        } else if (replacement.replays(window)) {
+            rows = replacement.takeReplayed(window);
+            if (guard != null && guarded.isCleared(guard) && !guard.allows(rows.rows())) {
+                rows.discard(); // The root may seal it on the strength of the old rows, which were right.
+                return;
+            }
+            if (guard != null) {
+                guard.replaced(order.atS(), rows.rows());
+            }
+        } else {
+            return;
+        }
+        SpillTable later = replacement.takeLater(window);
+        if (later != null) {
+            rows.takeAll(later);
+        }
+        book.replace(window, order, replacement.shownAtS, buckets, rows);
+    }
+
+    void write(Encoder out) {
+        out.putList(fences.values(), out::putJson).putList(underWay.values(), each -> each.write(out));
+    }
+
+    void read(Decoder in) {
+        in.getList(each -> each.getJson(LedgerOrder.class)).forEach(fence -> fences.put(fence.version(), fence));
+        for (Replacement each : in.getList(stored -> Replacement.read(stored, space))) {
+            underWay.put(each.order.version(), each);
+            cap(each);
+        }
+    }
+}
