@@ -25,6 +25,9 @@ written before any code.
 | | [Ramp guard](ramp-guard.md) | When is a candidate bad, and its machine not to blame? |
 | | [Lanes and cursors](lanes-and-cursors.md) | How does a shadow or a standby never hold a window up? |
 | Events | [CloudEvents decoder](cloudevents-decoder.md) | Jackson, or a scanner of our own? |
+| | [Misread input](misread-input.md) | Where is an amount looked for, and where are a client's bytes judged? |
+| | [Parked events](parked-events.md) | How do events from fast clocks take bounded memory? |
+| | [Refusals](refusals.md) | How does a refused event outlive the node that refused it? |
 | | [Routing and failover](routing-and-failover.md) | How do senders gather events and follow a new leader? |
 | | [Identity store](identity-store.md) | Full fingerprints in memory, or short tags confirmed on disk? |
 | | [Identity growth](identity-growth.md) | How does the index stay under 6 bytes while it grows? |
