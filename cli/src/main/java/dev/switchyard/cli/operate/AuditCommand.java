@@ -1,5 +1,6 @@
 package dev.switchyard.cli.operate;
 
+import java.math.BigDecimal;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Table;
@@ -146,16 +147,19 @@ public final class AuditCommand extends ClusterCommand {
         if (result.totals() == null) {
             return "";
         }
-        Table table = new Table("TENANT", "METER", "OWNER", "COUNT", "SUM");
+        Table table = new Table("TENANT", "METER", "OWNER", "COUNT", "VALUE");
         for (Row row : Operator.convert(result.totals(), Row[].class)) {
-            table.row(
-                    row.tenant(),
-                    row.meter(),
-                    row.owner(),
-                    row.count(),
-                    row.sum().toPlainString());
+            BigDecimal value = row.value();
+            table.row(row.tenant(), meterOf(row), row.owner(), row.count(), value == null ? "none" : value.toPlainString());
         }
         return "\n" + table;
+    }
+
+    private static String meterOf(Row row) {
+        return row.meter()
+                + (row.aggregate().equals("sum") ? "" : " " + row.aggregate())
+                + (row.dimensions().isEmpty() ? "" : " " + row.dimensions())
+                + (row.withoutValue() == 0 ? "" : " (" + row.withoutValue() + " without a value)");
     }
 
     private String differences(Result result) {
@@ -173,7 +177,7 @@ public final class AuditCommand extends ClusterCommand {
                 .limit(limit)
                 .forEach(row -> table.row(
                         row.tenant(),
-                        row.meter(),
+                        row.meter() + (row.detail() == null ? "" : " (" + row.detail() + ")"),
                         row.owner(),
                         row.ownerCount(),
                         row.ownerSum(),

@@ -26,7 +26,7 @@ export function showDifferences(comparisons) {
     note(`${ofVersion.filter(({ differing }) => !differing).length} of its last ${plural(ofVersion.length, "window")} matched.`),
     shown.differing > 0 && table(["Tenant", "Meter", "#Owner: sum (count)", `#${shown.version}: sum (count)`],
       shown.largest.slice(0, MAX_DIFFERENCES).map((row) =>
-        [row.tenant, row.meter, counted(row.owner_count, row.owner_sum), counted(row.other_count, row.other_sum)])));
+        [row.tenant, described(row.meter, [row.detail]), counted(row.owner_count, row.owner_sum), counted(row.other_count, row.other_sum)])));
 }
 
 export function showTrail(entries) {
@@ -47,7 +47,7 @@ export async function lookUp(status, tenant) {
   const query = new URLSearchParams({ window: `${sizeS}s`, from: from.toISOString(), to: to.toISOString() });
   try {
     const { windows } = await get(`v1/tenants/${encodeURIComponent(tenant)}/usage?${query}`);
-    show("usage", table(["Window", "State", "Meter", "Owner", "#Count", "#Sum"],
+    show("usage", table(["Window", "State", "Meter", "Owner", "#Count", "#Value"],
       windows.toReversed().flatMap((window) => usageRows(status, window))));
   } catch (error) {
     show("usage", el("p.bad", error.message));
@@ -59,5 +59,20 @@ function usageRows(status, window) {
   const head = [clock(window.start), state];
   if (!window.totals?.length) return [[...head, window.totals && el("span.muted", "no usage"), "", "", ""]];
   return window.totals.map((row, index) =>
-    [...(index ? ["", ""] : head), row.meter, versionLabel(status, row.owner), grouped(row.count), grouped(row.sum)]);
+    [...(index ? ["", ""] : head), meterOf(row), versionLabel(status, row.owner), grouped(row.count), valueOf(row)]);
+}
+
+function meterOf({ meter, aggregate, dimensions = {}, without_value: without }) {
+  const pairs = Object.entries(dimensions).map(([name, value]) => `${name}=${value}`);
+  return described(meter, [aggregate, ...pairs, without && `${grouped(without)} without a value`]);
+}
+
+function valueOf({ aggregate, value, sum }) {
+  const result = aggregate ? value : sum;
+  return result === undefined ? el("span.muted", "none") : grouped(result);
+}
+
+function described(meter, details) {
+  const said = details.filter(Boolean).join(", ");
+  return said ? [meter, el("small.muted", ` ${said}`)] : meter;
 }
