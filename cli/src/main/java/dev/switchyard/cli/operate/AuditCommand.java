@@ -1,6 +1,5 @@
 package dev.switchyard.cli.operate;
 
-import java.math.BigDecimal;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Table;
@@ -11,6 +10,7 @@ import dev.switchyard.client.api.Row;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.server.audit.AuditReport;
 import dev.switchyard.server.audit.AuditReport.Difference;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -150,7 +150,12 @@ public final class AuditCommand extends ClusterCommand {
         Table table = new Table("TENANT", "METER", "OWNER", "COUNT", "VALUE");
         for (Row row : Operator.convert(result.totals(), Row[].class)) {
             BigDecimal value = row.value();
-            table.row(row.tenant(), meterOf(row), row.owner(), row.count(), value == null ? "none" : value.toPlainString());
+            table.row(
+                    row.tenant(),
+                    meterOf(row),
+                    row.owner(),
+                    row.count(),
+                    value == null ? "none" : value.toPlainString());
         }
         return "\n" + table;
     }
