@@ -2,6 +2,7 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.protocol.Durations;
 import java.time.Instant;
+import java.util.stream.LongStream;
 
 /**
  * Why log time does not follow the wall clocks, and what an operator can do.
@@ -41,7 +42,13 @@ public record ClockTrouble(boolean stopped, String message) {
                                 .formatted(span(byMs)));
     }
 
+    /** To within a tenth. */
     private static String span(long ms) {
-        return Durations.format(Math.round(Math.abs(ms) / 1000.0));
+        double seconds = Math.abs(ms) / 1000.0;
+        long unitS = LongStream.of(86_400, 3600, 60)
+                .filter(each -> seconds >= 5 * each)
+                .findFirst()
+                .orElse(1);
+        return Durations.format(Math.round(seconds / unitS) * unitS);
     }
 }

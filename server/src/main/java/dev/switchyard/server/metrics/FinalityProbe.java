@@ -48,6 +48,10 @@ public final class FinalityProbe implements AutoCloseable {
         if (closed) {
             return;
         }
+        if (dueMs(window) > clock.millis() + WAIT.toMillis()) {
+            awaitNext(); // The clock had jumped, and has been put right.
+            return;
+        }
         ledger.window(window, Selection.NONE, WAIT).whenComplete((view, failure) -> {
             if (failure != null || (view.header() == null && !view.expired())) {
                 later(RETRY_MS, window);
