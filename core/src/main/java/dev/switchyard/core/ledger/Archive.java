@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.spill.Page;
@@ -16,10 +17,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The sealed windows that retention has kept. The ledger's thread changes it, and any thread may read it. */
+/** The sealed windows that retention has kept, and their adjustments. The ledger's thread changes it, and any thread may read it. */
 final class Archive {
     private static final int PAGE_WINDOWS = 256;
 
+    final AdjustmentBook adjustments;
     private final SealedStore store;
 
     /** By size, the start of the first window that is kept. */
@@ -27,6 +29,7 @@ final class Archive {
 
     Archive(SealedStore store) {
         this.store = store;
+        adjustments = new AdjustmentBook(store.adjustments());
     }
 
     void put(WindowHeader header, SortedMap<Integer, Bytes> blocks) {

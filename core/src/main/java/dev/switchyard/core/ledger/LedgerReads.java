@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.control.Retention;
@@ -122,6 +123,16 @@ public final class LedgerReads {
     /** The next sealed windows of a backup, as frames. Any thread may get them. */
     public Supplier<Bytes> backupFrames(long afterPosition, long throughPosition) {
         return () -> archive.frames(afterPosition, throughPosition);
+    }
+
+    /** None shows until a restore is done. */
+    public AdjustmentView adjustments() {
+        return archive.adjustments.view().through(restoration.isAwaited() ? 0 : Long.MAX_VALUE);
+    }
+
+    /** The index of the partition's last entry whose backfills are among the adjustments; 0 if there is none. */
+    public long backfillCursor(int partition) {
+        return archive.adjustments.cursor(partition);
     }
 
     public RestoreProgress restoreProgress() {

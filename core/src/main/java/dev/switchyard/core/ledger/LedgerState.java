@@ -96,6 +96,10 @@ public final class LedgerState {
             shadows.settle(timeS(), progress.routing(), progress::isFinal, progress::lowestS);
         }
         entry.expire().forEach(book::expireBefore);
+        // A backup's adjustments come first, so others wait, and are offered again.
+        if (!restoration.isAwaited()) {
+            entry.adjustments().forEach(slice -> archive.adjustments.take(slice, timeS(), restoration.leastPosition()));
+        }
         if (entry.restore() != null) {
             restoration.take(entry.restore(), archive);
         }

@@ -137,6 +137,9 @@ final class Restoration {
             SortedMap<Integer, Bytes> own = sealed.byBucket();
             own.keySet().removeIf(bucket -> !progress.holds(bucket));
             archive.put(sealed.header(), own);
+        } else if (record instanceof BackupRecord.Adjusted adjusted
+                && !progress.group().isLedgerShard()) {
+            archive.adjustments.put(adjusted.block());
         } else if (record instanceof End end) {
             end.keptFromS()
                     .forEach((sizeS, startS) ->

@@ -21,11 +21,13 @@ public final class BackupRoutes {
     private final Charter charter;
     private final ClusterLink link;
     private final RemoteBackups ledger;
+    private final RemoteAdjustments adjustments;
 
     public BackupRoutes(Charter charter, ClusterLink link, RemoteLedger ledger) {
         this.charter = charter;
         this.link = link;
         this.ledger = ledger.backups();
+        adjustments = ledger.adjustments();
     }
 
     public List<Route> routes() {
@@ -33,21 +35,24 @@ public final class BackupRoutes {
                 Route.get(
                         "/v1/backup",
                         Access.READ_ALL,
-                        request -> ledger.history().thenApply(this::start)),
+                        request -> ledger.history().thenCombine(adjustments.cut(), this::start)),
                 Route.get("/v1/backup/windows", Access.READ_ALL, request -> page(request, ledger::frames))
+                        .withQuery("after", "through"),
+                Route.get("/v1/backup/adjustments", Access.READ_ALL, request -> page(request, adjustments::frames))
                         .withQuery("after", "through"),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
                         .withQuery("backup", "offset", "nothing_lost", "clocks_jumped")
                         .withBody(RestoreSlice.MAX_BYTES, 4L * RestoreSlice.MAX_BYTES));
     }
 
-    private Response start(Optional<History> history) {
+    private Response start(Optional<History> history, RemoteAdjustments.Cut cut) {
         return Response.json(new BackupRecord.Start(
                 charter.clusterId(),
                 charter.settings(),
                 link.retention(),
-                history.orElseThrow(() -> new Problem(
-                        409, "this cluster has no history yet: it awaits a restore, or is still starting"))));
+                history.orElseThrow(() ->
+                        new Problem(409, "this cluster has no history yet: it awaits a restore, or is still starting")),
+                cut.newest()));
     }
 
     private static CompletableFuture<Response> page(
