@@ -73,6 +73,13 @@ public final class RampCommand extends CommandGroup {
                 description = "By how much a count or sum may differ. Default: 0.")
         private double tolerance;
 
+        @Option(
+                names = "--expect-diff",
+                paramLabel = "METER",
+                split = ",",
+                description = "These meters may differ from the base's. The others are guarded.")
+        private List<String> expectDiff = new ArrayList<>();
+
         RampStart plan() {
             return new RampStart(
                     version,
@@ -81,6 +88,7 @@ public final class RampCommand extends CommandGroup {
                     selection.by,
                     allowDiff,
                     tolerance,
+                    expectDiff,
                     selection.first,
                     selection.last);
         }
@@ -90,7 +98,8 @@ public final class RampCommand extends CommandGroup {
             name = "start",
             description = {
                 "Run a candidate in shadow, then step it up on a schedule.",
-                "The cluster stops or rolls it back if it crashes, falls behind or gives other totals."
+                "The cluster stops or rolls it back if it crashes, falls behind or gives other totals.",
+                "No window seals with totals that differ from the base's: the guard repairs it first."
             })
     static final class StartCommand extends ClusterCommand {
         @Mixin

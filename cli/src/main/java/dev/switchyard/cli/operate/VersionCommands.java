@@ -6,6 +6,7 @@ import dev.switchyard.core.control.Command.Deploy;
 import dev.switchyard.core.control.Command.Patch;
 import dev.switchyard.core.control.Command.Retire;
 import dev.switchyard.core.control.Command.Rollback;
+import dev.switchyard.core.control.Command.Waive;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,7 +42,7 @@ public final class VersionCommands {
     @Command(
             name = "patch",
             description = {
-                "Give a version a fixed build, when it crashes on windows that it owns.",
+                "Give a version a fixed build, when it crashes on windows that it owns or bills them wrongly.",
                 "It keeps its windows. The jar and settings that are not given stay; --set KEY= removes one."
             })
     public static final class PatchCommand extends ClusterCommand {
@@ -54,13 +55,17 @@ public final class VersionCommands {
         @Option(names = "--like", paramLabel = "OTHER", description = "Copy another version's jar and settings.")
         private @Nullable String like;
 
+        @Option(names = "--recompute", description = "Compute its unsealed windows again with the new build.")
+        private boolean recompute;
+
         @Override
         public Integer call() throws IOException {
-            if (build.isEmpty() == (like == null)) {
+            if (like == null ? build.isEmpty() && !recompute : !build.isEmpty()) {
                 throw Failure.wrongCall("give either --like OTHER_VERSION, or --jar and --set as needed");
             }
             Operator operator = connect();
-            return print(operator.execute(new Patch(version, upload(build, operator), build.settings(), like)));
+            return print(
+                    operator.execute(new Patch(version, upload(build, operator), build.settings(), like, recompute)));
         }
     }
 
@@ -68,7 +73,7 @@ public final class VersionCommands {
             name = "retire",
             description = {
                 "Stop a version for good. No rollback can return to it.",
-                "Refused while it owns an unsealed or unopened window."
+                "Refused while it owns an unsealed or unopened window, or a guard compares with it."
             })
     public static final class RetireCommand extends ClusterCommand {
         @Parameters(paramLabel = "VERSION", description = "The version to let go.")
@@ -87,9 +92,30 @@ public final class VersionCommands {
                 "From the next boundary, every bucket goes to the version that the ramp began from."
             })
     public static final class RollbackCommand extends ClusterCommand {
+        @Option(
+                names = "--recompute",
+                description = "Also patch the candidate like the base, and compute its unsealed windows again.")
+        private boolean recompute;
+
         @Override
         public Integer call() {
-            return execute(new Rollback());
+            return execute(new Rollback(recompute));
+        }
+    }
+
+    @Command(
+            name = "waive",
+            description = {
+                "Let a version's windows seal as it computes them, when sealing waits for a stuck base or recompute.",
+                "The guard no longer compares them, so they may differ from the base's."
+            })
+    public static final class WaiveCommand extends ClusterCommand {
+        @Parameters(paramLabel = "VERSION", description = "The version whose windows wait.")
+        private String version = "";
+
+        @Override
+        public Integer call() {
+            return execute(new Waive(version));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.switchyard.core.control;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Change.Step.class, name = "step"),
     @JsonSubTypes.Type(value = Change.Finish.class, name = "finish"),
     @JsonSubTypes.Type(value = Change.Abort.class, name = "abort"),
+    @JsonSubTypes.Type(value = Change.Repair.class, name = "repair"),
+    @JsonSubTypes.Type(value = Change.Replace.class, name = "replace"),
     @JsonSubTypes.Type(value = Change.Loaded.class, name = "loaded"),
     @JsonSubTypes.Type(value = Change.Joined.class, name = "joined"),
     @JsonSubTypes.Type(value = Change.Moves.class, name = "moves"),
@@ -34,21 +37,40 @@ public sealed interface Change {
      *
      * @param buckets for {@code ramp set}, the candidate's
      * @param objection why the ledger's or the nodes' state forbids it, if it would change anything
+     * @param sealedS which windows were sealed a moment ago; null if the ledger does not answer, or it does not matter
+     * @param guards false in entries up to release 0.2, whose plans held no window from sealing
      */
     record Order(
             Request request,
             long revision,
             @Nullable BucketSet buckets,
-            @Nullable String objection) implements Change {}
+            @Nullable String objection,
+            @Nullable Map<String, Long> sealedS,
+            boolean guards)
+            implements Change {}
 
-    /** The plan's next step. */
-    record Step(long revision, BucketSet buckets, String note) implements Change {}
+    /**
+     * The plan's next step.
+     *
+     * @param guards as in an {@link Order}
+     */
+    record Step(long revision, BucketSet buckets, String note, boolean guards) implements Change {}
 
     /** The plan's last step has been watched for long enough. */
     record Finish(long revision) implements Change {}
 
     /** The guard's rollback. */
     record Abort(long revision, String reason) implements Change {}
+
+    /** A guarded window differs from the base's. */
+    record Repair(long revision, GuardTerms guard, String reason, Map<String, Long> sealedS) implements Change {}
+
+    /**
+     * A version's recomputed rows have caught up.
+     *
+     * @param sealedS which windows were sealed when the ledger began to hold the rest
+     */
+    record Replace(long revision, String version, Map<String, Long> sealedS) implements Change {}
 
     /** Workers have loaded a new build, or cannot. */
     record Loaded(String version, String build, @Nullable String error) implements Change {}

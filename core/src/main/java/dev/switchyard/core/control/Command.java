@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Pause.class, name = "pause"),
     @JsonSubTypes.Type(value = Command.Resume.class, name = "resume"),
     @JsonSubTypes.Type(value = Command.Rollback.class, name = "rollback"),
+    @JsonSubTypes.Type(value = Command.Waive.class, name = "waive"),
     @JsonSubTypes.Type(value = Command.CreateToken.class, name = "create_token"),
     @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token"),
     @JsonSubTypes.Type(value = Command.Drain.class, name = "drain"),
@@ -53,14 +54,21 @@ public sealed interface Command {
      * @param jarSha256 null keeps the version's jar
      * @param settings are laid over the version's present settings; an empty value removes one
      * @param like the version whose jar and settings to copy, instead of the other two
+     * @param recompute whether its unsealed windows are computed again with the new build
      */
     record Patch(
             String version,
             @Nullable String jarSha256,
             Map<String, String> settings,
-            @Nullable String like) implements Command {
+            @Nullable String like,
+            boolean recompute)
+            implements Command {
         public Patch {
             settings = Objects.requireNonNullElse(settings, Map.of());
+        }
+
+        public Patch(String version, @Nullable String jarSha256, Map<String, String> settings, @Nullable String like) {
+            this(version, jarSha256, settings, like, false);
         }
     }
 
@@ -92,6 +100,7 @@ public sealed interface Command {
      * @param overS the time from the first step to the last
      * @param allowDiff whether totals may differ by any amount
      * @param tolerancePercent by how much a row's count or sum may differ otherwise
+     * @param expectDiff the meters that may differ by any amount
      */
     record RampStart(
             String version,
@@ -100,6 +109,7 @@ public sealed interface Command {
             By by,
             boolean allowDiff,
             double tolerancePercent,
+            List<String> expectDiff,
             List<String> first,
             List<String> last)
             implements Command {
@@ -109,13 +119,14 @@ public sealed interface Command {
         public RampStart {
             steps = Objects.requireNonNullElse(steps, DEFAULT_STEPS);
             overS = Objects.requireNonNullElse(overS, DEFAULT_OVER_S);
+            expectDiff = Objects.requireNonNullElse(expectDiff, List.of());
             by = Objects.requireNonNullElse(by, By.TRAFFIC);
             first = Objects.requireNonNullElse(first, List.of());
             last = Objects.requireNonNullElse(last, List.of());
         }
 
         public static RampStart of(String version, List<Double> steps, long overS, boolean allowDiff) {
-            return new RampStart(version, steps, overS, By.TRAFFIC, allowDiff, 0, List.of(), List.of());
+            return new RampStart(version, steps, overS, By.TRAFFIC, allowDiff, 0, List.of(), List.of(), List.of());
         }
     }
 
@@ -123,7 +134,15 @@ public sealed interface Command {
 
     record Resume() implements Command {}
 
-    record Rollback() implements Command {}
+    /** @param recompute whether the candidate is also patched like the base, and its unsealed windows computed again */
+    record Rollback(boolean recompute) implements Command {
+        public Rollback() {
+            this(false);
+        }
+    }
+
+    /** Lets a version's windows seal as they are: with no comparison with a base, and without a recompute that is stuck. */
+    record Waive(String version) implements Command {}
 
     /** The caller makes the token, and sends only {@link Tokens#hash}. */
     record CreateToken(

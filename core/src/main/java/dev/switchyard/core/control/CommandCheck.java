@@ -39,12 +39,14 @@ public final class CommandCheck {
             build(deploy.version(), deploy.jarSha256(), deploy.settings());
         } else if (command instanceof Command.Patch patch) {
             build(patch.version(), patch.jarSha256(), patch.settings());
+            boolean ownCode = patch.jarSha256() != null || !patch.settings().isEmpty();
             Refusal.unless(
-                    (patch.like() != null)
-                            != (patch.jarSha256() != null || !patch.settings().isEmpty()),
+                    patch.like() == null ? ownCode || patch.recompute() : !ownCode,
                     "patch takes either --like, or --jar and --set");
         } else if (command instanceof Command.Retire retire) {
             name("version", retire.version());
+        } else if (command instanceof Command.Waive waive) {
+            name("version", waive.version());
         } else if (command instanceof Command.RampSet set) {
             name("version", set.version());
             Refusal.unless(set.percent() >= 0 && set.percent() <= 100, "the percentage must be from 0 to 100");
@@ -112,6 +114,12 @@ public final class CommandCheck {
         Refusal.unless(
                 start.tolerancePercent() >= 0 && start.tolerancePercent() <= 100,
                 "the tolerance must be from 0 to 100 percent");
+        Refusal.unless(
+                start.expectDiff().stream().allMatch(meter -> meter != null && !meter.isEmpty()),
+                "a meter's name cannot be empty");
+        Refusal.unless(
+                !start.allowDiff() || start.expectDiff().isEmpty(),
+                "give --allow-diff for all meters or --expect-diff for some, not both");
         tenants(start.first(), start.last());
     }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sees each command through the log, and answers it from the result of applying it. */
@@ -21,6 +22,7 @@ final class CommandDesk {
     private final BuildWatch builds;
     private final Log log;
     private final Function<Request, Change.Order> prepare;
+    private final Predicate<String> isRecomputing;
     private final Map<String, Open> open = new LinkedHashMap<>();
 
     private static final class Open {
@@ -41,12 +43,18 @@ final class CommandDesk {
     }
 
     CommandDesk(
-            ControlState state, Census census, BuildWatch builds, Log log, Function<Request, Change.Order> prepare) {
+            ControlState state,
+            Census census,
+            BuildWatch builds,
+            Log log,
+            Function<Request, Change.Order> prepare,
+            Predicate<String> isRecomputing) {
         this.state = state;
         this.census = census;
         this.builds = builds;
         this.log = log;
         this.prepare = prepare;
+        this.isRecomputing = isRecomputing;
     }
 
     void take(Request request, Consumer<Outcome> reply) {
@@ -100,10 +108,17 @@ final class CommandDesk {
 
     private void answerIfSettled(Open command, Outcome outcome, long nowMs) {
         Outcome settled = outcome.succeeded() ? settled(command, outcome, nowMs) : outcome;
-        if (settled != null) {
+        if (settled != null && !awaitsRecompute(command, settled, nowMs)) {
             open.remove(command.request.id());
             command.reply.accept(settled);
         }
+    }
+
+    /** A short recompute is done when its command returns. A long one goes on, and status follows it. */
+    private boolean awaitsRecompute(Open command, Outcome outcome, long nowMs) {
+        String version =
+                outcome.succeeded() ? outcome.reply().path("recomputed").asText() : "";
+        return !version.isEmpty() && nowMs - command.sinceMs <= WORKERS_LIMIT_MS && isRecomputing.test(version);
     }
 
     /** Null while nodes have yet to act on a command that its caller will rely on at once. */

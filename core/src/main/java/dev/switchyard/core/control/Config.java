@@ -84,6 +84,11 @@ public record Config(
         return new Config(revision + 1, versions, changed, retention, tokens);
     }
 
+    /** Voids the records that were prepared before a change to the timeline. */
+    Config revised() {
+        return withRetention(retention);
+    }
+
     Config withRetention(Retention changed) {
         return new Config(revision + 1, versions, ramp, changed, tokens);
     }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ public final class ControlLeader {
     private final Census census;
     private final BuildWatch builds;
     private final PlanDriver driver;
+    private final RepairDriver repairs;
     private final CommandDesk desk;
     private final Map<String, Member> joining = new TreeMap<>();
     private final Map<String, List<Errand>> errands = new HashMap<>();
@@ -63,7 +65,8 @@ public final class ControlLeader {
         census = new Census(nowMs);
         builds = new BuildWatch(state, census);
         driver = new PlanDriver(state, census);
-        desk = new CommandDesk(state, census, builds, log, this::prepare);
+        repairs = new RepairDriver(state, builds);
+        desk = new CommandDesk(state, census, builds, log, this::prepare, this::isRecomputing);
         lookAtMs = balanceAtMs = handOverAtMs = nowMs;
     }
 
@@ -74,7 +77,8 @@ public final class ControlLeader {
         if (nowMs >= lookAtMs) {
             lookAtMs = nowMs + LOOK_EVERY_MS;
             builds.verdicts(nowMs).forEach(this::propose);
-            driver.next(recentLedger(), recentTraffic(), nowMs).ifPresent(this::propose);
+            Optional<Change> planned = driver.next(recentLedger(), recentTraffic(), nowMs);
+            repairs.next(recentLedger(), nowMs).or(() -> planned).ifPresent(this::propose);
             desk.poll(nowMs);
         }
         if (nowMs >= balanceAtMs) {
@@ -144,7 +148,19 @@ public final class ControlLeader {
         return census.full(nowMs);
     }
 
-    /** Needed every second while there is a plan, and just before {@code retire} and {@link #status}. */
+    public boolean watchesLedger() {
+        return state.config.livePlan() != null || repairs.needsLedger();
+    }
+
+    /** Whether what the ledger has sealed bears on a command. */
+    public static boolean dependsOnLedger(Command command) {
+        return command instanceof Command.Retire
+                || command instanceof Command.Waive
+                || (command instanceof Command.Patch patch && patch.recompute())
+                || (command instanceof Command.Rollback rollback && rollback.recompute());
+    }
+
+    /** Needed every second while it {@link #watchesLedger}, and just before {@link #status} and a command that depends on it. */
     public void observe(LedgerSummary summary, long nowMs) {
         ledger = summary;
         ledgerAtMs = nowMs;
@@ -267,12 +283,44 @@ public final class ControlLeader {
                     Objects.requireNonNullElse(recent, new long[Partitioner.BUCKETS]));
         } else if (request.command() instanceof Command.Retire retire) {
             objection = Tenure.objection(state.timeline, retire.version(), state.settings, recentLedger());
+            objection = objection != null
+                    ? objection
+                    : Tenure.duty(state.timeline, retire.version(), state.settings, recentLedger());
         } else if (request.command() instanceof Command.RemoveNode remove && census.up(remove.node(), nowMs) != null) {
             objection = remove.node() + " is running and would join again; stop it first";
         } else if (request.command() instanceof Command.ConfirmTime confirmed) {
             objection = clock.objection(confirmed.time(), nowMs);
         }
-        return new Change.Order(request, state.config.revision(), buckets, objection);
+        LedgerSummary seen = dependsOnLedger(request.command()) ? recentLedger() : null;
+        String recomputed = recomputedBy(request.command());
+        Map<String, Long> sealedS = seen == null ? null : seen.sealing().sealedS();
+        if (seen != null && recomputed != null) {
+            // Windows that a hold keeps from sealing may have only complete owners.
+            sealedS = seen.sealing()
+                    .holds()
+                    .getOrDefault(recomputed, seen.sealing().sealedS());
+            if (isRecomputing(recomputed) && new Recomputes(state.timeline, state.settings).hold(recomputed) == null) {
+                objection = recomputed + "'s windows are just being replaced; try again in a moment";
+            }
+        }
+        return new Change.Order(request, state.config.revision(), buckets, objection, sealedS, true);
+    }
+
+    private @Nullable String recomputedBy(Command command) {
+        if (command instanceof Command.Patch patch && patch.recompute()) {
+            return patch.version();
+        }
+        Ramp ramp = state.config.ramp();
+        return command instanceof Command.Rollback rollback && rollback.recompute() && ramp != null
+                ? ramp.candidate()
+                : null;
+    }
+
+    /** Also if the ledger has not said lately. */
+    private boolean isRecomputing(String version) {
+        LedgerSummary seen = recentLedger();
+        return seen == null
+                || new Recomputes(state.timeline, state.settings).isUnderWay(version, seen.epoch(), seen.sealing());
     }
 
     /** Whatever calls for one of these changes is still so at the next look, so a lost one needs no retry. */

@@ -28,6 +28,9 @@ public final class ControlState {
     Timeline timeline;
     Config config;
     Roster roster;
+    /** How far partitions may have trimmed their logs under earlier settings of retention. */
+    private long logTrimmedS;
+
     private final List<TrailEntry> trail;
     private final Map<String, Outcome> answers = new LinkedHashMap<>();
     private final NavigableMap<String, Jar> jars;
@@ -42,13 +45,15 @@ public final class ControlState {
             Roster roster,
             List<TrailEntry> trail,
             List<Answer> answers,
-            Map<String, Jar> jars) {}
+            Map<String, Jar> jars,
+            long logTrimmedS) {}
 
     private ControlState(Settings settings, Snapshot snapshot) {
         this.settings = settings;
         timeline = snapshot.timeline();
         config = snapshot.config();
         roster = snapshot.roster();
+        logTrimmedS = snapshot.logTrimmedS();
         trail = new ArrayList<>(snapshot.trail());
         snapshot.answers().forEach(answer -> answers.put(answer.id(), answer.outcome()));
         jars = new TreeMap<>(snapshot.jars());
@@ -63,7 +68,7 @@ public final class ControlState {
         Map<String, Jar> jars = jar == null ? Map.of() : Map.of(jar, new Jar(1, 1, 0));
         return new ControlState(
                 charter.settings(),
-                new Snapshot(first, Config.founding(charter), Roster.founding(charter), List.of(), List.of(), jars));
+                new Snapshot(first, Config.founding(charter), Roster.founding(charter), List.of(), List.of(), jars, 0));
     }
 
     public static ControlState restore(Settings settings, Bytes snapshot) {
@@ -77,7 +82,7 @@ public final class ControlState {
                 .toList();
         return new Encoder()
                 .putByte(SNAPSHOT_FORMAT)
-                .putJson(new Snapshot(timeline, config, roster, trail, kept, jars))
+                .putJson(new Snapshot(timeline, config, roster, trail, kept, jars, logTrimmedS))
                 .bytes();
     }
 
@@ -93,6 +98,10 @@ public final class ControlState {
             new RampRules(this, "(plan)").finish();
         } else if (change instanceof Change.Abort abort && abort.revision() == config.revision()) {
             new RampRules(this, GUARD).rollback(abort.reason());
+        } else if (change instanceof Change.Repair repair && repair.revision() == config.revision()) {
+            new RecomputeRules(this, GUARD).repair(repair);
+        } else if (change instanceof Change.Replace replace && replace.revision() == config.revision()) {
+            new RecomputeRules(this, "(cluster)").replace(replace);
         } else if (change instanceof Change.Loaded loaded) {
             new VersionRules(this, "(cluster)").loaded(loaded);
         } else if (change instanceof Change.Joined joined) {
@@ -139,6 +148,11 @@ public final class ControlState {
         return timeline.timeS();
     }
 
+    /** Every partition still has its log after this time, and keeps it if the ledger asks before the next tick. */
+    long logKeptAfterS() {
+        return Math.max(logTrimmedS, timeS() - config.retention().logS());
+    }
+
     /** The answer to a recent request, or the failure of a recent build. */
     @Nullable
     Outcome answer(String id) {
@@ -181,22 +195,27 @@ public final class ControlState {
     private Outcome decide(Change.Order order, Command command, String actor) {
         VersionRules versions = new VersionRules(this, actor);
         RampRules ramps = new RampRules(this, actor);
+        RecomputeRules recomputes = new RecomputeRules(this, actor);
         if (command instanceof Command.Deploy deploy) {
             return versions.deploy(deploy);
         } else if (command instanceof Command.Patch patch) {
-            return versions.patch(patch);
+            return patch.recompute() ? recomputes.patch(patch, order) : versions.patch(patch);
         } else if (command instanceof Command.Retire retire) {
             return versions.retire(retire.version(), order.objection());
         } else if (command instanceof Command.RampSet set) {
             return ramps.set(set, order.buckets(), order.objection());
         } else if (command instanceof Command.RampStart start) {
-            return ramps.start(start);
+            return ramps.start(start, order.guards());
         } else if (command instanceof Command.Pause) {
             return ramps.pause();
         } else if (command instanceof Command.Resume) {
             return ramps.resume();
-        } else if (command instanceof Command.Rollback) {
-            return ramps.rollback("rolled back by " + actor);
+        } else if (command instanceof Command.Rollback rollback) {
+            return rollback.recompute() ? recomputes.rollback(order) : ramps.rollback("rolled back by " + actor);
+        } else if (command instanceof Command.Waive waive) {
+            return recomputes.waive(waive.version(), order.sealedS());
+        } else if (command instanceof Command.SetRetention) {
+            logTrimmedS = logKeptAfterS();
         }
         return new ClusterRules(this, actor).decide(command, order.objection());
     }

@@ -1,5 +1,6 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.ledger.Comparison;
 import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.core.ledger.LedgerSummary.LaneProgress;
 import dev.switchyard.core.timeline.Lane;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,22 +84,25 @@ final class Guard {
         return ledger.comparisons().stream()
                 .filter(compared ->
                         !plan.command().allowDiff() && compared.window().startS() >= plan.startS())
-                .filter(compared -> compared.complete() && compared.differing() > 0)
+                .filter(compared -> compared.complete() && compared.forbidden() > 0)
                 .filter(compared -> tolerance == 0 || compared.largestShare() > tolerance)
                 .findFirst()
-                .map(compared ->
-                        "%s's totals differ from %s's in %d of %d rows of %s, by up to %s%s; see: switchyard diff"
-                                .formatted(
-                                        ramp.candidate(),
-                                        ramp.from(),
-                                        compared.differing(),
-                                        compared.rows(),
-                                        compared.window(),
-                                        Words.percent(100 * compared.largestShare()),
-                                        compared.largest().stream()
-                                                .findFirst()
-                                                .map(row -> " (tenant " + row.tenant() + ", meter " + row.meter() + ")")
-                                                .orElse("")));
+                .map(compared -> describe(compared, ramp.candidate(), ramp.from()));
+    }
+
+    static String describe(Comparison compared, String candidate, String base) {
+        return "%s's totals differ from %s's in %d of %d rows of %s, by up to %s%s; see: switchyard diff"
+                .formatted(
+                        candidate,
+                        base,
+                        compared.forbidden(),
+                        compared.rows(),
+                        compared.window(),
+                        Words.percent(100 * compared.largestShare()),
+                        compared.largest().stream()
+                                .findFirst()
+                                .map(row -> " (tenant " + row.tenant() + ", meter " + row.meter() + ")")
+                                .orElse(""));
     }
 
     private Optional<String> failure(Ramp ramp, Lane lane, String node, long nowMs) {
@@ -142,14 +145,16 @@ final class Guard {
                 lane + " " + partition + " " + lead.node() + " " + lead.status().term();
         boolean settled = lasted("led " + place, 0, nowMs) >= SETTLE_MS;
         long cursorS = cursorS(ledger, lane, partition);
-        long baseS = Math.min(
-                cursorS(ledger, Lane.owner(ramp.from()), partition),
-                cursorS(ledger, Lane.shadowOf(ramp.from()), partition));
+        List<Lane> ofBase = List.of(Lane.owner(ramp.from()), new Lane(ramp.from(), Lane.Role.GUARD, ramp.guard()));
+        long baseS = ofBase.stream()
+                .mapToLong(other -> cursorS(ledger, other, partition))
+                .min()
+                .orElseThrow();
         WorkerReport worker = census.worker(lane, lead.node(), nowMs);
         boolean ready = worker != null && worker.ready();
         // The ledger moves an idle version's cursors by itself, so only a base at work shows that the partition is
         // well.
-        boolean baseAtWork = Stream.of(Lane.owner(ramp.from()), Lane.shadowOf(ramp.from()))
+        boolean baseAtWork = ofBase.stream()
                 .anyMatch(other -> progress(ledger, other)
                         .map(progress -> progress.busyUntilS() >= baseS)
                         .orElse(false));

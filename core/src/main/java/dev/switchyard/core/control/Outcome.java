@@ -2,6 +2,7 @@ package dev.switchyard.core.control;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.protocol.Json;
 
 /**
@@ -32,6 +33,12 @@ public record Outcome(Kind kind, String message, JsonNode reply) {
 
     public static Outcome invalid(String message) {
         return new Outcome(Kind.INVALID, message, Json.MAPPER.createObjectNode());
+    }
+
+    /** With another clause in its message, and another field in its reply. */
+    Outcome with(String clause, String field, String value) {
+        return new Outcome(
+                kind, message + "; " + clause, reply.<ObjectNode>deepCopy().put(field, value));
     }
 
     public boolean succeeded() {

@@ -4,7 +4,6 @@ import dev.switchyard.core.ledger.Comparison;
 import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class PlanDriver {
     /** A step is committed only just before its boundary, so that a pause or the guard can still stop it. */
     private static final long LEAD_S = 5;
-    /** Windows with no rows prove little, but a quiet cluster must be able to ramp. */
+    /** On a quiet cluster, the first step needs only one window with rows among so many. */
     private static final int QUIET_WINDOWS = 2 * Plan.TRIAL_WINDOWS;
 
     private final ControlState state;
@@ -75,7 +74,7 @@ final class PlanDriver {
                         .formatted(
                                 trials.size(),
                                 trials.stream().mapToLong(Comparison::rows).sum());
-        return Optional.of(new Change.Step(revision, buckets, note));
+        return Optional.of(new Change.Step(revision, buckets, note, true));
     }
 
     private boolean due(Ramp ramp, Plan plan, List<Comparison> trials) {
@@ -83,7 +82,9 @@ final class PlanDriver {
             long telling = trials.stream()
                     .filter(trial -> trial.rows() > 0 || plan.command().allowDiff())
                     .count();
-            if (telling < Plan.TRIAL_WINDOWS && trials.size() < QUIET_WINDOWS) {
+            if (telling == 0 && !plan.command().allowDiff()) {
+                waiting = "no rows are compared yet; the first step needs a shadow window with events";
+            } else if (telling < Plan.TRIAL_WINDOWS && trials.size() < QUIET_WINDOWS) {
                 waiting = "%d of %d shadow windows with events are compared".formatted(telling, Plan.TRIAL_WINDOWS);
             }
             return waiting == null;
@@ -106,10 +107,8 @@ final class PlanDriver {
     /** While any lane of the ramp is behind, whoever is to blame, the guard cannot see what the last step did. */
     private @Nullable String laggard(LedgerSummary ledger) {
         for (Lane lane : state.timeline.routing().newest().lanes()) {
-            long cursorS = Guard.progress(ledger, lane)
-                    .map(progress -> Arrays.stream(progress.cursorsS()).min().orElseThrow())
-                    .orElse(ledger.timeS());
-            if (state.timeS() - cursorS > Guard.MAX_LAG_S / 2) {
+            long cursorS = RepairDriver.lowestS(ledger, lane);
+            if (lane.hasWorker() && state.timeS() - cursorS > Guard.MAX_LAG_S / 2) {
                 return lane + " is " + (state.timeS() - cursorS) + "s behind";
             }
         }

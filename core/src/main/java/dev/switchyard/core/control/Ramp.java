@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param step the candidate and where it stands
  * @param reply what the command that last set it was told, and is told again
+ * @param guard the number of the guard that may roll it back; 0 if there is none
  */
 public record Ramp(
         String from,
@@ -15,7 +16,8 @@ public record Ramp(
         Phase phase,
         @Nullable Plan plan,
         @Nullable String reason,
-        Outcome reply) {
+        Outcome reply,
+        long guard) {
     public String candidate() {
         return step.version();
     }
@@ -35,6 +37,6 @@ public record Ramp(
     }
 
     Ramp with(Phase nextPhase, Plan nextPlan) {
-        return new Ramp(from, step, nextPhase, nextPlan, reason, reply);
+        return new Ramp(from, step, nextPhase, nextPlan, reason, reply, guard);
     }
 }

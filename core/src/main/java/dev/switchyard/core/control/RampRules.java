@@ -3,6 +3,7 @@ package dev.switchyard.core.control;
 import dev.switchyard.core.control.Status.Phase;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Window;
@@ -71,15 +72,17 @@ final class RampRules {
         requireCandidate(state.config, step.version());
         Refusal.ifAny(objection);
         String base = state.config.base();
-        Epoch epoch = split(base, step.version(), Objects.requireNonNull(buckets), Map.of());
+        Epoch epoch = split(base, step.version(), Objects.requireNonNull(buckets), Map.of(), null);
         Outcome reply = stepReply(step, epoch);
         Phase phase = step.percent() == 100 ? Phase.COMPLETE : Phase.MANUAL;
-        state.config = state.config.withRamp(new Ramp(base, step, phase, null, null, reply));
+        // A step by hand goes on with the same ramp, so the guard of its earlier windows may still roll it back.
+        long guard = ramp != null && ramp.unfinished() ? ramp.guard() : 0;
+        state.config = state.config.withRamp(new Ramp(base, step, phase, null, null, reply, guard));
         state.note(actor, "ramp_set", reply.message(), epoch.number());
         return reply;
     }
 
-    Outcome start(Command.RampStart start) {
+    Outcome start(Command.RampStart start, boolean guards) {
         Ramp ramp = state.config.ramp();
         if (ramp != null
                 && !ramp.undone()
@@ -93,7 +96,8 @@ final class RampRules {
                 "another plan for " + start.version() + " is under way; end it with rollback or ramp set first");
         String base = state.config.base();
         BucketSet owned = state.timeline.routing().newest().buckets(Lane.owner(start.version()));
-        Epoch epoch = split(base, start.version(), owned, Map.of(start.version(), owned.complement()));
+        GuardTerms guard = guards ? terms(start, base) : null;
+        Epoch epoch = split(base, start.version(), owned, Map.of(start.version(), owned.complement()), guard);
         Map<String, Object> fields = epochFields(epoch);
         fields.put("steps", plan.steps());
         Outcome reply = Outcome.done(
@@ -106,32 +110,56 @@ final class RampRules {
                 fields);
         var step = new Command.RampSet(
                 start.version(), percentSoFar(state.config), start.by(), start.first(), start.last());
-        state.config = state.config.withRamp(new Ramp(base, step, Phase.SHADOW, plan, null, reply));
-        state.note(
-                actor,
-                "ramp_start",
-                reply.message() + (start.allowDiff() ? "; totals may differ" : ""),
-                epoch.number());
+        state.config = state.config.withRamp(
+                new Ramp(base, step, Phase.SHADOW, plan, null, reply, guard == null ? 0 : guard.number()));
+        state.note(actor, "ramp_start", reply.message() + allowance(start), epoch.number());
         return reply;
+    }
+
+    private static String allowance(Command.RampStart start) {
+        if (start.allowDiff()) {
+            return "; totals may differ";
+        }
+        return start.expectDiff().isEmpty() ? "" : "; " + String.join(", ", start.expectDiff()) + " may differ";
+    }
+
+    /** For a guard that begins with the next epoch. */
+    private @Nullable GuardTerms terms(Command.RampStart start, String base) {
+        long number = state.timeline.routing().newestNumber() + 1;
+        return start.allowDiff()
+                ? null
+                : new GuardTerms(number, start.version(), base, start.tolerancePercent(), start.expectDiff());
     }
 
     void step(Change.Step change) {
         Ramp ramp = planned();
         Plan plan = Objects.requireNonNull(ramp.plan());
         Command.RampSet step = plan.nextStep();
-        Map<String, BucketSet> shadows = plan.command().allowDiff() ? Map.of() : Map.of(ramp.from(), change.buckets());
-        Epoch epoch = split(ramp.from(), ramp.candidate(), change.buckets(), shadows);
+        Map<String, BucketSet> shadows =
+                plan.command().allowDiff() || change.guards() ? Map.of() : Map.of(ramp.from(), change.buckets());
+        // A plan that an earlier release began gets its guard here. One whose guard was waived goes on without.
+        GuardTerms guard = change.guards() && ramp.guard() == 0
+                ? terms(plan.command(), ramp.from())
+                : state.timeline.routing().newest().guard();
+        Epoch epoch = split(ramp.from(), ramp.candidate(), change.buckets(), shadows, guard);
         Plan stepped = plan.steppedAt(epoch.effectiveFromS(), state.settings);
-        state.config = state.config.withRamp(new Ramp(ramp.from(), step, Phase.RAMPING, stepped, null, ramp.reply()));
+        state.config = state.config.withRamp(new Ramp(
+                ramp.from(),
+                step,
+                Phase.RAMPING,
+                stepped,
+                null,
+                ramp.reply(),
+                guard == null ? ramp.guard() : guard.number()));
         state.note(actor, "ramp_step", stepReply(step, epoch).message() + change.note(), epoch.number());
     }
 
     void finish() {
         Ramp ramp = planned();
         Epoch newest = state.timeline.routing().newest();
-        Long epoch = newest.shadows().isEmpty()
+        Long epoch = newest.shadows().isEmpty() && newest.guard() == null
                 ? null
-                : add(newest.owners(), Map.of()).number();
+                : add(newest.owners(), Map.of(), null).number();
         Plan plan = Objects.requireNonNull(ramp.plan());
         state.config = state.config.withRamp(ramp.with(Phase.COMPLETE, plan.with(plan.dueS(), 0)));
         state.note(
@@ -169,11 +197,16 @@ final class RampRules {
                 where, Map.of("paused", false, "percent", ramp.step().percent()));
     }
 
-    Outcome rollback(String reason) {
+    Ramp lastRamp() {
         Ramp ramp = state.config.ramp();
         if (ramp == null) {
             throw Refusal.because("there has been no ramp to roll back");
         }
+        return ramp;
+    }
+
+    Outcome rollback(String reason) {
+        Ramp ramp = lastRamp();
         if (ramp.undone()) {
             return ramp.reply();
         }
@@ -181,14 +214,20 @@ final class RampRules {
                 state.config.builds().containsKey(ramp.from()),
                 "the ramp began from " + ramp.from()
                         + ", which is retired; deploy its build under a new name and ramp to that");
-        Epoch epoch = add(Map.of(ramp.from(), BucketSet.ALL), Map.of());
+        Epoch epoch = add(Map.of(ramp.from(), BucketSet.ALL), Map.of(), null);
         Outcome reply = rollbackReply(ramp, epoch);
         boolean stopped =
                 ramp.phase() == Phase.SHADOW && ramp.step().percent() == 0 && actor.equals(ControlState.GUARD);
         Command.RampSet none =
                 Command.RampSet.of(ramp.candidate(), 0, ramp.step().by());
-        state.config = state.config.withRamp(
-                new Ramp(ramp.from(), none, stopped ? Phase.STOPPED : Phase.ROLLED_BACK, ramp.plan(), reason, reply));
+        state.config = state.config.withRamp(new Ramp(
+                ramp.from(),
+                none,
+                stopped ? Phase.STOPPED : Phase.ROLLED_BACK,
+                ramp.plan(),
+                reason,
+                reply,
+                ramp.guard()));
         state.note(actor, stopped ? "ramp_stop" : "rollback", reason + "; " + reply.message(), epoch.number());
         return reply;
     }
@@ -229,14 +268,19 @@ final class RampRules {
         return ramp;
     }
 
-    private Epoch split(String base, String candidate, BucketSet moved, Map<String, BucketSet> shadows) {
+    private Epoch split(
+            String base,
+            String candidate,
+            BucketSet moved,
+            Map<String, BucketSet> shadows,
+            @Nullable GuardTerms guard) {
         Map<String, BucketSet> owners = new TreeMap<>(Map.of(base, moved.complement(), candidate, moved));
         owners.values().removeIf(BucketSet::isEmpty);
-        return add(owners, shadows);
+        return add(owners, shadows, guard);
     }
 
-    private Epoch add(Map<String, BucketSet> owners, Map<String, BucketSet> shadows) {
-        state.timeline = state.timeline.withEpoch(owners, shadows, state.settings);
+    private Epoch add(Map<String, BucketSet> owners, Map<String, BucketSet> shadows, @Nullable GuardTerms guard) {
+        state.timeline = state.timeline.withEpoch(owners, shadows, guard, null, state.settings);
         return state.timeline.routing().newest();
     }
 

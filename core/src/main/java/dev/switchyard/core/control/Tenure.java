@@ -5,6 +5,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Settings;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a version that has no buckets left still answers for any window. */
@@ -16,6 +17,24 @@ final class Tenure {
         Routing routing = timeline.routing();
         return routing.busyUntilS(
                 Lane.owner(version), Math.max(timeline.timeS(), routing.newest().effectiveFromS()), settings);
+    }
+
+    /** Why a version that owns no window cannot retire either; null if it can. */
+    static @Nullable String duty(Timeline timeline, String version, Settings settings, @Nullable LedgerSummary ledger) {
+        Recomputes known = new Recomputes(timeline, settings);
+        boolean recomputing = ledger == null
+                ? known.hold(version) != null
+                : known.isUnderWay(version, ledger.epoch(), ledger.sealing());
+        if (recomputing) {
+            return version + "'s windows are being computed again; try again once that is done";
+        }
+        return known.activeGuards(ledger == null ? Map.of() : ledger.sealing().sealedS()).stream()
+                .filter(terms ->
+                        terms.base().equals(version) || terms.candidate().equals(version))
+                .map(terms -> "the guard compares %s with %s until their windows have sealed; try again after %s"
+                        .formatted(terms.candidate(), terms.base(), Words.time(known.endsAtS(terms))))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Why it cannot retire; null if it can. Only the ledger knows that a window is sealed. */

@@ -68,6 +68,25 @@ final class VersionRules {
         return reply(version.name() + " runs " + describe(build), version.name(), build);
     }
 
+    /** Whether the version runs that code already, or is loading it. */
+    boolean changesNothing(Command.Patch patch) {
+        JobVersion version = deployed(state.config, patch.version());
+        return sameCode(Objects.requireNonNullElse(version.trial(), version.build()), patched(version, patch));
+    }
+
+    /** Gives a version another's code at once. That is running, so it needs no trial. */
+    Build adopt(String name, String like) {
+        JobVersion version = deployed(state.config, name);
+        Build build = patched(version, new Command.Patch(name, null, Map.of(), like));
+        if (version.trial() == null && sameCode(version.build(), build)) {
+            return version.build();
+        }
+        state.config = state.config.withVersion(new JobVersion(name, build, Stage.DEPLOYED, null));
+        state.note(actor, "patch", name + " to " + describe(build) + ", like " + like, null);
+        new RampRules(state, actor).rebuilt(name);
+        return build;
+    }
+
     void loaded(Change.Loaded loaded) {
         JobVersion version = state.config.version(loaded.version());
         if (version == null) {
@@ -89,6 +108,7 @@ final class VersionRules {
             state.note(actor, "build_refused", "build " + build.id() + ": " + loaded.error(), null);
             state.remember(
                     build.id(), Outcome.refused("the build for " + version.name() + " cannot run: " + loaded.error()));
+            new RecomputeRules(state, actor).buildRefused(version);
         }
     }
 
@@ -127,7 +147,7 @@ final class VersionRules {
 
     private Build newBuild(String version, @Nullable String jar, Map<String, String> settings) {
         Refusal.unless(jar == null || state.jarChunks(jar) > 0, "the cluster has no jar " + jar + "; upload it first");
-        return new Build(version + "-b" + (state.config.revision() + 1), jar, new TreeMap<>(settings));
+        return new Build(Build.id(version, state.config.revision() + 1), jar, new TreeMap<>(settings));
     }
 
     private static boolean sameCode(Build one, Build other) {

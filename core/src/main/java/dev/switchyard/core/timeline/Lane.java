@@ -22,15 +22,25 @@ public record Lane(String version, Role role, long number) implements Comparable
 
     /** A role is stored as its place in this list. */
     public enum Role {
+        @JsonProperty("owner")
         OWNER,
         /** On trial: computes the smallest windows as of their close, and is skipped ahead if it lags. */
+        @JsonProperty("shadow")
         SHADOW,
         /** The base of a guarded ramp: computes all that the candidate owns, until it seals. */
+        @JsonProperty("guard")
         GUARD,
         /** Has no worker. Its cursors say through when a candidate's windows have matched the base's. */
+        @JsonProperty("clearance")
         CLEARANCE,
         /** Computes its version's unsealed windows again, from the retained log. */
-        REPLAY
+        @JsonProperty("replay")
+        REPLAY;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     public static Lane owner(String version) {
@@ -86,6 +96,6 @@ public record Lane(String version, Role role, long number) implements Comparable
 
     @Override
     public String toString() {
-        return shadow() ? version + " (" + role.name().toLowerCase(Locale.ROOT) + ")" : version;
+        return shadow() ? version + " (" + role + ")" : version;
     }
 }

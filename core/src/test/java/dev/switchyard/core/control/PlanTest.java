@@ -9,7 +9,6 @@ import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Json;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PlanTest {
@@ -73,7 +72,7 @@ class PlanTest {
             Rig own = new Rig().deployed("v2");
             own.done(PLAN);
             own.runUntil(() -> own.ramp().percent() == 1);
-            Change.Step stale = new Change.Step(own.state.config().revision(), BucketSet.ALL, "");
+            Change.Step stale = new Change.Step(own.state.config().revision(), BucketSet.ALL, "", true);
             own.done(stop);
             long epoch = own.status().epoch();
             own.state.apply(stale);
@@ -117,9 +116,10 @@ class PlanTest {
     @Test
     void aDifferenceInMovedBucketsRollsBackEvenWhilePausedUnlessItIsAllowed() {
         rig.differingShare = 0.01;
-        rig.done(new Command.RampStart("v2", PLAN.steps(), 600L, Command.By.BUCKETS, false, 2, List.of(), List.of()));
+        rig.done(new Command.RampStart(
+                "v2", PLAN.steps(), 600L, Command.By.BUCKETS, false, 2, List.of(), List.of(), List.of()));
         rig.runUntil(() -> rig.ramp().percent() == 25);
-        assertThat(rig.state.timeline().routing().newest().shadows()).isEqualTo(Map.of("v1", rig.buckets("v2")));
+        assertThat(rig.state.timeline().routing().newest().guardedBuckets()).isEqualTo(rig.buckets("v2"));
         rig.done(new Command.Pause());
         rig.differingShare = 0.03;
         assertThat(reasonAt(Phase.ROLLED_BACK)).contains("by up to 3%");
@@ -128,11 +128,15 @@ class PlanTest {
     }
 
     @Test
-    void emptyWindowsMakeTheShadowPhaseLonger() {
+    void noStepIsTakenUntilRowsAreCompared() {
         rig.rows = 0;
         rig.done(PLAN);
-        rig.run(60);
-        assertThat(rig.ramp().waiting()).contains("0 of 3 shadow windows");
+        rig.run(600);
+        assertThat(rig.ramp().phase()).isEqualTo(Phase.SHADOW);
+        assertThat(rig.ramp().waiting()).contains("no rows are compared yet");
+        rig.rows = 1;
+        rig.run(10);
+        rig.rows = 0;
         rig.runUntil(() -> rig.ramp().percent() == 1);
     }
 
@@ -169,7 +173,9 @@ class PlanTest {
     void deadMachinesAndASilentLedgerHoldThePlanButBlameNobody() {
         startAndReach(1);
         rig.down.add("n0");
-        List.of(Lane.owner("v1"), Lane.shadowOf("v1")).forEach(lane -> rig.frozenAtS.put(lane, rig.state.timeS()));
+        rig.state.timeline().routing().newest().lanes().stream()
+                .filter(lane -> lane.version().equals("v1"))
+                .forEach(lane -> rig.frozenAtS.put(lane, rig.state.timeS()));
         rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS() - 2);
         rig.run(200);
         assertThat(rig.ramp().waiting()).contains("behind");

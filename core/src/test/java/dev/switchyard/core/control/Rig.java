@@ -2,6 +2,7 @@ package dev.switchyard.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.ledger.Breach;
 import dev.switchyard.core.ledger.Comparison;
 import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.core.ledger.Sealing;
@@ -256,6 +257,34 @@ final class Rig {
                 .toList();
     }
 
+    /** Recomputes take no time, and a version that is patched like its base no longer differs. */
+    private Sealing sealing(Map<String, Long> sealedS, Window closed) {
+        Recomputes known = new Recomputes(state.timeline(), charter.settings());
+        Map<String, Map<String, Long>> holds = new TreeMap<>();
+        known.lastOrders().keySet().stream()
+                .filter(version -> known.hold(version) != null)
+                .forEach(version -> holds.put(version, sealedS));
+        List<Breach> breaches = known.activeGuards(sealedS).stream()
+                .filter(terms ->
+                        differingShare > terms.tolerancePercent() / 100 && known.lastOrder(terms.candidate()) == null)
+                .map(terms -> new Breach(
+                        terms.number(),
+                        state.timeline().routing().newestNumber(),
+                        new Comparison(
+                                closed,
+                                terms.number(),
+                                terms.base(),
+                                true,
+                                state.timeS(),
+                                rows,
+                                1,
+                                1,
+                                differingShare,
+                                List.of())))
+                .toList();
+        return new Sealing(sealedS, holds, breaches, List.of());
+    }
+
     private void reportLedger() {
         Settings settings = charter.settings();
         Routing routing = state.timeline().routing();
@@ -302,7 +331,7 @@ final class Rig {
                         lanes,
                         List.of(),
                         List.copyOf(comparisons),
-                        new Sealing(sealedS, Map.of(), List.of(), List.of()),
+                        sealing(sealedS, closed),
                         0,
                         0,
                         new LedgerSummary.Memory(0, 1, false)),

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -72,8 +73,8 @@ final class Term {
         this.shelf = shelf;
         leader = new ControlLeader(charter, state, clock, this::append, Loops.nowMs());
         post(this::wake);
-        whilePlanned(ASK_LEDGER_EVERY_MS, () -> askSummary(LEDGER_WAIT_MS));
-        whilePlanned(ASK_TRAFFIC_EVERY_MS, this::askTraffic);
+        askWhile(leader::watchesLedger, ASK_LEDGER_EVERY_MS, () -> askSummary(LEDGER_WAIT_MS));
+        askWhile(() -> state.config().livePlan() != null, ASK_TRAFFIC_EVERY_MS, this::askTraffic);
     }
 
     static RpcException notLeader() {
@@ -222,7 +223,9 @@ final class Term {
                 && set.percent() < 100) {
             return askTraffic();
         }
-        return command instanceof Command.Retire ? askSummary(LEDGER_WAIT_MS) : CompletableFuture.completedFuture(null);
+        return ControlLeader.dependsOnLedger(command)
+                ? askSummary(LEDGER_WAIT_MS)
+                : CompletableFuture.completedFuture(null);
     }
 
     private CompletableFuture<?> askSummary(long waitMs) {
@@ -240,9 +243,9 @@ final class Term {
                 .exceptionally(unanswered -> null);
     }
 
-    private void whilePlanned(long everyMs, Runnable ask) {
+    private void askWhile(BooleanSupplier wanted, long everyMs, Runnable ask) {
         Runnable task = locked(() -> {
-            if (state.config().livePlan() != null) {
+            if (wanted.getAsBoolean()) {
                 ask.run();
             }
         });

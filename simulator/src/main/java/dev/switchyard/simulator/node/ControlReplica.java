@@ -72,7 +72,7 @@ public final class ControlReplica extends Replica<Bytes> {
         leader = term;
         poll(term);
         machine.every(ASK_LEDGER_EVERY_MS, () -> term.equals(leader), () -> {
-            if (state.config().livePlan() != null) {
+            if (term.watchesLedger()) {
                 observeLedger(term, () -> {});
             }
         });
@@ -121,7 +121,7 @@ public final class ControlReplica extends Replica<Bytes> {
                 term.execute(request, reply, world.nowMs());
             }
         };
-        if (request.command() instanceof Command.Retire || request.command() instanceof Command.RampSet) {
+        if (ControlLeader.dependsOnLedger(request.command()) || request.command() instanceof Command.RampSet) {
             observeLedger(term, execute);
         } else {
             execute.run();

@@ -85,7 +85,15 @@ abstract class OperationsCases {
                     () -> operator.send(event(tenant, Instant.now(), "2.5")), 0, 300, TimeUnit.MILLISECONDS);
             operator.command(new Command.Deploy("v2", null, Map.of("scale", "1000")));
             Command plan = new Command.RampStart(
-                    "v2", List.of(50.0, 100.0), 3600L, Command.By.BUCKETS, true, 0, List.of(), List.of(tenant));
+                    "v2",
+                    List.of(50.0, 100.0),
+                    3600L,
+                    Command.By.BUCKETS,
+                    true,
+                    0,
+                    List.of(),
+                    List.of(),
+                    List.of(tenant));
             assertThat(operator.command(plan).status()).isEqualTo(200);
 
             Script.run("console.js", chromium, operator.through(1).url(), tenant);

@@ -1,0 +1,111 @@
+package dev.switchyard.core.control;
+
+import dev.switchyard.core.ledger.Sealing;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the timeline says of guards and recomputes. Control keeps no other account of them. */
+record Recomputes(Timeline timeline, Settings settings) {
+    /** By version, the epoch with the last order that began or ended a recompute of it. */
+    Map<String, Epoch> lastOrders() {
+        Map<String, Epoch> last = new TreeMap<>();
+        for (Epoch epoch : timeline.routing().epochs()) {
+            LedgerOrder order = epoch.order();
+            if (order != null && order.kind() != LedgerOrder.Kind.WAIVE) {
+                last.put(order.version(), epoch);
+            }
+        }
+        return last;
+    }
+
+    @Nullable
+    LedgerOrder lastOrder(String version) {
+        Epoch epoch = lastOrders().get(version);
+        return epoch == null ? null : epoch.order();
+    }
+
+    /** The version's hold, until control has ordered the rows replaced or given up. */
+    @Nullable
+    LedgerOrder hold(String version) {
+        LedgerOrder last = lastOrder(version);
+        return last != null && last.kind() == LedgerOrder.Kind.HOLD ? last : null;
+    }
+
+    /** Whether a ledger that has reached this epoch has yet to finish a recompute of the version. */
+    boolean isUnderWay(String version, long ledgerEpoch, Sealing sealing) {
+        Epoch last = lastOrders().get(version);
+        return last != null && (ledgerEpoch < last.number() || sealing.holds().containsKey(version));
+    }
+
+    /** Every guard that has had a window, or is about to, and is not waived. */
+    List<GuardTerms> guards() {
+        Map<Long, GuardTerms> guards = new TreeMap<>();
+        for (Epoch epoch : timeline.routing().epochs()) {
+            LedgerOrder order = epoch.order();
+            if (order != null && order.kind() == LedgerOrder.Kind.WAIVE) {
+                guards.values().removeIf(terms -> terms.candidate().equals(order.version()));
+            }
+            if (epoch.guard() != null && !epoch.guardedBuckets().isEmpty()) {
+                guards.put(epoch.guard().number(), epoch.guard());
+            }
+        }
+        return List.copyOf(guards.values());
+    }
+
+    /** When the guard's last window seals at the earliest, counting those that have yet to open. */
+    long endsAtS(GuardTerms terms) {
+        Routing routing = timeline.routing();
+        return routing.busyUntilS(
+                terms.baseLane(), Math.max(timeline.timeS(), routing.newest().effectiveFromS()), settings);
+    }
+
+    /** The guards that have unsealed or unopened windows, as far as the ledger is known to have come. */
+    List<GuardTerms> activeGuards(Map<String, Long> sealedS) {
+        return guards().stream()
+                .filter(terms -> sealedS.getOrDefault(terms.candidate(), 0L) < endsAtS(terms))
+                .toList();
+    }
+
+    /** The start of the version's first unsealed window of a kind, if it has one, open or about to. */
+    OptionalLong firstUnsealedS(String version, Map<String, Long> sealedS, Predicate<Window> wanted) {
+        Routing routing = timeline.routing();
+        long firstTickS = timeline.runs().get(0).firstS();
+        long lowestS =
+                sealedS.values().stream().mapToLong(Long::longValue).min().orElse(0);
+        long fromS = Math.max(firstTickS, lowestS) - Math.max(settings.latenessS(), settings.graceS()) - 1;
+        long throughS = Math.max(timeline.timeS(), routing.newest().effectiveFromS());
+        long firstS = Long.MAX_VALUE;
+        for (long sizeS : settings.windowsS()) {
+            for (long startS = Window.containing(sizeS, fromS).startS();
+                    startS <= throughS && startS < firstS;
+                    startS += sizeS) {
+                Window window = new Window(sizeS, startS);
+                if (!routing.at(startS).buckets(Lane.owner(version)).isEmpty()
+                        && !Sealing.covers(sealedS, window, routing, settings)
+                        && wanted.test(window)) {
+                    firstS = startS;
+                }
+            }
+        }
+        return firstS == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(firstS);
+    }
+
+    /** Whether the ledger already holds what that version computes for the candidate's part of the window. */
+    boolean hasRowsOf(@Nullable String like, String candidate, Window window) {
+        GuardTerms terms = timeline.routing().guardOf(window.startS());
+        return terms != null && terms.candidate().equals(candidate) && Objects.equals(terms.base(), like);
+    }
+}
