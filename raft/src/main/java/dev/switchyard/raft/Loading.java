@@ -48,7 +48,7 @@ final class Loading {
             if (!replica.runs(engine)) {
                 return;
             }
-            if (!engine.snapshots().checkRest()) {
+            if (!engine.snapshots().checkRest(driver::checksOnlyOnRead)) {
                 throw new IOException("its snapshot is damaged");
             }
             Files.deleteIfExists(folder.uncheckedMark());

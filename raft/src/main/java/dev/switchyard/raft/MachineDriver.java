@@ -25,6 +25,10 @@ final class MachineDriver {
         this.replica = replica;
     }
 
+    boolean checksOnlyOnRead(String fileName) {
+        return created().checksOnlyOnRead(fileName);
+    }
+
     boolean checksOnRead(String fileName) {
         return created().checksOnRead(fileName);
     }

@@ -6,6 +6,7 @@ import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -159,6 +160,18 @@ final class RatisReplica {
                         gate = new Gate(id(), damaged.members());
                         snapshots.load();
                     }));
+        }
+    }
+
+    /** One that is just being reopened has nothing to do. */
+    void damaged(String fileName, String why) {
+        Engine running = engine;
+        if (running != null) {
+            Path file = snapshots.filesOf(snapshots.last().index()).resolve(fileName);
+            if (Files.exists(file)) {
+                snapshots.condemn(file);
+            }
+            repair(running, why);
         }
     }
 

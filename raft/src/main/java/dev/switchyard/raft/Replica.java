@@ -34,6 +34,12 @@ public interface Replica {
      */
     CompletableFuture<Void> trim(long index, SnapshotWriter writer);
 
+    /**
+     * Says that the machine has met damage in a file of that name. The replica checks all its files and restores again,
+     * and drops its snapshot if that has such a file.
+     */
+    void damaged(String fileName, String why);
+
     @FunctionalInterface
     interface SnapshotWriter {
         void writeTo(Path folder) throws IOException;

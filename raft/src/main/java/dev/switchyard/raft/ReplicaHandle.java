@@ -77,6 +77,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public void damaged(String fileName, String why) {
+        replica.damaged(fileName, why);
+    }
+
+    @Override
     public void syncBookmark(long index) throws IOException {
         replica.running().stored().bookmarks().sync(index);
     }

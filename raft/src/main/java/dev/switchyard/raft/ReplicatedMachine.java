@@ -24,6 +24,14 @@ public interface ReplicatedMachine {
     }
 
     /**
+     * Whether such a file is not even checked after the start, since there may be far too many. The machine then tells
+     * {@link Replica#damaged} of what it meets.
+     */
+    default boolean checksOnlyOnRead(String fileName) {
+        return false;
+    }
+
+    /**
      * Drops all state and starts again from a snapshot, whose files have passed their checksums, apart from those that it
      * {@link #checksOnRead}. It is the first call that uses state, and comes again when the leader sends a snapshot. The
      * files may be hard-linked but not changed.

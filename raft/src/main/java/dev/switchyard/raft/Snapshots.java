@@ -99,8 +99,13 @@ final class Snapshots {
 
     /** Whether the files that {@link #load} passed over are intact. It blocks, but holds no lock. */
     boolean checkRest() throws IOException {
+        return checkRest(name -> false);
+    }
+
+    boolean checkRest(Predicate<String> sizeOnly) throws IOException {
         PutOff rest = putOff;
-        if (rest != null && !isIntact(rest.index(), name -> !rest.names().contains(name))) {
+        if (rest != null
+                && !isIntact(rest.index(), sizeOnly.or(name -> !rest.names().contains(name)))) {
             return false;
         }
         putOff = null;

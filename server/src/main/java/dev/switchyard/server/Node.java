@@ -25,6 +25,7 @@ import dev.switchyard.server.ledger.LedgerService;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.metrics.FinalityProbe;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.partition.IdentityCounts;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.WarmUp;
 import dev.switchyard.server.runtime.DiskSpace;
@@ -35,6 +36,7 @@ import dev.switchyard.server.runtime.NativeLibraries;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
+import dev.switchyard.storage.identity.Allowance;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.NodeTls;
 import dev.switchyard.transport.Rpc;
@@ -52,6 +54,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -107,6 +110,7 @@ public final class Node implements AutoCloseable {
         Supplier<Vitals> vitals = () -> new Vitals(
                 disk.isLow(),
                 memory.state(),
+                memory.remembered(),
                 gauge.strain(),
                 warmUp.isRunning(),
                 budget.limitsReached(),
@@ -116,7 +120,11 @@ public final class Node implements AutoCloseable {
         CommitSender sender = keep(new CommitSender(ledger));
         Partitions partitions = keep(new Partitions(
                 config.data().resolve("identities"), config, control, wall, disk, gauge, warmUp, workers, sender));
-        watcher.every(200, () -> memory.look(partitions.identities(), partitions.replicas()));
+        // Until control has been heard, the retention may be an older and shorter one.
+        AtomicBoolean heard = new AtomicBoolean();
+        watcher.every(
+                500,
+                () -> partitions.fit(memory, heard.get() ? control.retention().rememberS() : Allowance.FOR_EVER_S));
         LedgerService ledgerService = new LedgerService(
                 config.data(), config.charter(), readers, ledger, keep(new LedgerMemory(budget)), peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
@@ -163,6 +171,7 @@ public final class Node implements AutoCloseable {
         host.start();
         // Until it knows the tokens, it would turn good clients away for good.
         control.start(host).join();
+        heard.set(true);
         workers.start(control, () -> !Heartbeat.onlyCatchesUp(config.self().name(), statuses.get()), sender::refresh);
         keep(new FinalityProbe(ledger, settings, metrics, wall));
         clientPort.listen(config.bindHost(), port + 1);
@@ -204,10 +213,23 @@ public final class Node implements AutoCloseable {
                 "How much log the slowest version keeps from being trimmed.",
                 partitions::heldS);
         metrics.gauge(
-                "switchyard_identities", "Identities that this node's replicas remember.", partitions::identities);
+                "switchyard_identities",
+                "Identities that lateness keeps in this node's memory.",
+                () -> partitions.identities(IdentityCounts::needed));
         metrics.gauge(
-                "switchyard_identity_memory_bytes", "Memory that those identities take.", partitions::identityBytes);
-        metrics.gauge("switchyard_identities_limit", "How many identities it has memory for.", memory::limit);
+                "switchyard_identities_in_memory",
+                "Those, and the older ones that it has room for.",
+                () -> partitions.identities(IdentityCounts::inMemory));
+        metrics.gauge(
+                "switchyard_identities_stored",
+                "Those, and the ones that are only on its disk.",
+                () -> partitions.identities(IdentityCounts::stored));
+        metrics.gauge(
+                "switchyard_identity_memory_bytes",
+                "Memory that identities take.",
+                () -> partitions.identities(IdentityCounts::memoryBytes));
+        metrics.gauge(
+                "switchyard_identities_limit", "How many identities within lateness it has memory for.", memory::limit);
     }
 
     private <T extends AutoCloseable> T keep(T part) {

@@ -6,6 +6,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Switchyard;
 import dev.switchyard.cli.local.ProcessTable.Entry;
+import dev.switchyard.server.runtime.IdentityRoom;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,6 +70,7 @@ final class NodeProcesses {
                 mark + name));
         command.addAll(standardOptions());
         command.add("-Xmx" + heapMib(nodes) + "m");
+        command.add("-D" + IdentityRoom.NEIGHBOURS_PROPERTY + "=" + nodes);
         command.addAll(words(System.getenv().getOrDefault("SWITCHYARD_JAVA_OPTS", "")));
         command.addAll(javaOptions);
         command.addAll(List.of("-cp", classPath(), Switchyard.class.getName(), "node"));

@@ -56,6 +56,12 @@ public final class SettingsOptions {
             description = "How long events are kept for audits. Default: twice the largest window, plus lateness.")
     private @Nullable Duration retainLog;
 
+    @Option(
+            names = "--remember",
+            paramLabel = "TIME",
+            description = "How long identities are remembered, as room allows. Default: 24h.")
+    private @Nullable Duration remember;
+
     @Option(names = "--await-restore", description = "Keep past windows pending until `restore` has loaded a backup.")
     private boolean awaitsRestore;
 
@@ -73,7 +79,10 @@ public final class SettingsOptions {
 
     public Retention retention(Settings settings) {
         Retention defaults = Retention.defaults(settings);
-        return new Retention(seconds("--retain-log", retainLog, defaults.logS()), defaults.windowsS());
+        return new Retention(
+                seconds("--retain-log", retainLog, defaults.logS()),
+                defaults.windowsS(),
+                seconds("--remember", remember, defaults.rememberS()));
     }
 
     /** Whether an option was given that differs from a cluster's stored settings. */

@@ -27,6 +27,7 @@ public record Heartbeat(
         List<WorkerReport> workers,
         boolean diskLow,
         @Nullable Memory memory,
+        Remembered remembered,
         @Nullable Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
@@ -40,6 +41,16 @@ public record Heartbeat(
         /** It could not hold the replicas that would be moved to it. */
         TIGHT,
         FULL
+    }
+
+    /**
+     * How far back all of its replicas know identities; 0 where they have lost none.
+     *
+     * @param sinceS those accepted from this log time on are found whatever their time
+     * @param certainSinceS none of an event with this time or a later one is forgotten
+     */
+    public record Remembered(long sinceS, long certainSinceS) {
+        public static final Remembered ALL = new Remembered(0, 0);
     }
 
     /**
@@ -58,6 +69,36 @@ public record Heartbeat(
                 && replicas.stream().noneMatch(replica -> replica.leading() || node.equals(replica.leader()));
     }
 
+    /** Of a node that has lost no identity. */
+    Heartbeat(
+            Member member,
+            long wallMs,
+            long configRevision,
+            List<ReplicaStatus> replicas,
+            List<WorkerReport> workers,
+            boolean diskLow,
+            @Nullable Memory memory,
+            @Nullable Strain strain,
+            boolean warmingUp,
+            List<String> limitsReached,
+            @Nullable Long witnessedMs,
+            @Nullable Instant certificateExpires) {
+        this(
+                member,
+                wallMs,
+                configRevision,
+                replicas,
+                workers,
+                diskLow,
+                memory,
+                Remembered.ALL,
+                strain,
+                warmingUp,
+                limitsReached,
+                witnessedMs,
+                certificateExpires);
+    }
+
     /** Of a node with room. */
     public Heartbeat(
             Member member,
@@ -74,6 +115,7 @@ public record Heartbeat(
                 workers,
                 false,
                 Memory.SPARE,
+                Remembered.ALL,
                 null,
                 false,
                 List.of(),

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param caughtUp whether every replica is current, so that it is safe to restart a node
  * @param degraded why this status may be old or partial, such as control having no leader; null if it is neither
  * @param warnings what an operator must see to, such as clocks that have jumped
+ * @param rememberedSince an identity that was accepted from this log time on is a duplicate whatever its time
+ * @param certainSince a too-late event with this time or a later one has never counted; null if that holds for any time
  * @param ramp the last ramp, also when it has ended
  * @param ledgerFull why workers are held back, if they are
  */
@@ -27,6 +29,8 @@ public record Status(
         List<String> warnings,
         Settings settings,
         Retention retention,
+        Instant rememberedSince,
+        @Nullable Instant certainSince,
         List<Version> versions,
         @Nullable Ramp ramp,
         List<Stuck> stuck,

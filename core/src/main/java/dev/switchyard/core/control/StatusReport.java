@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public record StatusReport(
         boolean caughtUp =
                 degraded == null && timeline.timeS() > 0 && groups.stream().allMatch(group -> caughtUp(group, askedMs));
         List<Status.Node> nodes = nodes(groups);
+        long certainSinceS = latestOfNodes(Heartbeat.Remembered::certainSinceS);
         return new Status(
                 charter.clusterId(),
                 Words.time(timeline.timeS()),
@@ -64,6 +66,8 @@ public record StatusReport(
                 warnings(nodes),
                 charter.settings(),
                 config.retention(),
+                Words.time(Math.max(firstTickS(), latestOfNodes(Heartbeat.Remembered::sinceS))),
+                certainSinceS == 0 ? null : Words.time(certainSinceS),
                 config.versions().stream()
                         .filter(version -> version.stage() != JobVersion.Stage.LOADING)
                         .map(this::version)
@@ -78,6 +82,18 @@ public record StatusReport(
                 config.tokens().values().stream()
                         .sorted(Comparator.comparing(Grant::name))
                         .toList());
+    }
+
+    private long firstTickS() {
+        return timeline.runs().isEmpty() ? 0 : timeline.runs().get(0).firstS();
+    }
+
+    /** Any replica may come to lead, so the one that remembers least counts. */
+    private long latestOfNodes(ToLongFunction<Heartbeat.Remembered> time) {
+        return census.allUp(nowMs).stream()
+                .map(node -> node.beat().remembered())
+                .mapToLong(time)
+                .reduce(0, Math::max);
     }
 
     private List<String> warnings(List<Status.Node> nodes) {
@@ -203,12 +219,10 @@ public record StatusReport(
                         .flatMap(node -> node.beat().workers().stream())
                         .filter(worker -> worker.lane().equals(lane))
                         .toList();
-                long firstTickS =
-                        timeline.runs().isEmpty() ? 0 : timeline.runs().get(0).firstS();
                 lanes.add(new Status.LaneLag(
                         lane.version(),
                         lane.shadow(),
-                        Math.max(0, timeline.timeS() - Math.max(firstTickS, cursorsS[slowest])),
+                        Math.max(0, timeline.timeS() - Math.max(firstTickS(), cursorsS[slowest])),
                         slowest,
                         workers.stream().mapToInt(WorkerReport::crashes).sum(),
                         workers.stream()

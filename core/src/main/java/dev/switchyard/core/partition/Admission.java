@@ -2,6 +2,7 @@ package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.partition.IdentityLookup.Search;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -16,6 +17,7 @@ import dev.switchyard.protocol.Window;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ final class Admission {
     private boolean[] valid = new boolean[256];
     private boolean[] inTime = new boolean[256];
     private boolean[] remembered = new boolean[256];
+    private @Nullable Search search;
 
     Admission(Settings settings, int partition, IdentityKey key, IdentityLookup identities, ParkingRoom room) {
         this.settings = settings;
@@ -62,12 +65,15 @@ final class Admission {
     }
 
     /**
-     * A malformed run throws, and adds no event.
+     * A malformed run throws, and adds no event. Nor does one that must wait for the disk: the result is then null, and
+     * {@link #search} says what for.
      *
      * @param realTimeMs a guess that only chooses between "too early" and "unknown"
      * @param ifLate the verdict of an event that is too late and has never counted; {@code ADJUSTED} backfills it
+     * @param finished the search that this run has waited for, if any
      */
-    Verdicts judge(Bytes run, long logTimeS, long realTimeMs, Verdict ifLate, Draft draft) {
+    @Nullable
+    Verdicts judge(Bytes run, long logTimeS, long realTimeMs, Verdict ifLate, @Nullable Search finished, Draft draft) {
         block.near(logTimeS);
         int blockStart = block.events().size();
         int count;
@@ -77,6 +83,11 @@ final class Admission {
             block.events().truncate(blockStart);
             throw e;
         }
+        search = identities.find(fingerprints, timesNanos, remembered, finished);
+        if (search != null) {
+            block.events().truncate(blockStart);
+            return null;
+        }
         number(run, count, blockStart);
         long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
         parking.beginRun();
@@ -84,10 +95,15 @@ final class Admission {
         if (ifLate != Verdict.TOO_LATE) {
             rejudgeLate(codes, ifLate);
         }
-        identities.findOrClaim(fingerprints, inTime, remembered);
+        identities.claim(fingerprints, inTime, remembered);
         acceptNew(codes, draft);
         keepAccepted(run, codes, blockStart, unopened);
         return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes, parking.turnedAway());
+    }
+
+    /** What the last run waits for. */
+    Search search() {
+        return Objects.requireNonNull(search);
     }
 
     private int scan(Bytes run) {

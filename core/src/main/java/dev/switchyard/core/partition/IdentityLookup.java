@@ -1,12 +1,28 @@
 package dev.switchyard.core.partition;
 
+import org.jspecify.annotations.Nullable;
+
 /** The part of an {@link IdentityStore} that judging needs. */
 public interface IdentityLookup {
+    /** Reads that would hold up the store's thread. Any other thread may run it, once. */
+    interface Search extends Runnable {}
+
     /**
-     * Takes the identities in order, and sets {@code found[i]} to whether each is remembered or claimed. One that is not
-     * found, and is {@code wanted}, is claimed: the leader has accepted it, and will {@link IdentityStore#add} it once it is applied.
+     * Sets {@code found[i]} to whether each identity has been added and is remembered. One that has left memory is sure
+     * to be found only if it comes with the time that it was accepted with.
+     *
+     * @param finished what an earlier call for the same identities returned, once it has run; otherwise null
+     * @return null if it has answered; otherwise what must run before it is asked again
      */
-    void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found);
+    @Nullable
+    Search find(Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished);
+
+    /**
+     * Follows {@link #find}. It takes the identities in order, and marks those that are claimed as found too. One that is
+     * not found, and is {@code wanted}, is claimed: the leader has accepted it, and will {@link IdentityStore#add} it once
+     * it is applied.
+     */
+    void claim(Fingerprints identities, boolean[] wanted, boolean[] found);
 
     /** An identity whose time is later than this, and that is not found, has never counted. Replicas differ in it. */
     long forgottenThroughS();

@@ -24,8 +24,14 @@ public interface IdentityStore extends IdentityLookup {
      *
      * @param keepThrough the partition's count of served seconds through which it must be remembered
      */
-    void closeGeneration(long index, long keepThrough);
+    void closeGeneration(long index, long keepThrough, long logTimeS);
 
-    /** Allows it to forget the generations whose {@code keepThrough} is less than this count. */
-    void forget(long served);
+    /** Allows it to forget the generations whose {@code keepThrough} is less than this count. It may keep them longer. */
+    void forget(long served, long logTimeS);
+
+    /**
+     * Says that no release before 0.3 has run since this log time. Those stored no times with identities, so the first
+     * such call is what bounds the times of all that they held or forgot.
+     */
+    void olderReleaseStoppedBy(long logTimeS);
 }

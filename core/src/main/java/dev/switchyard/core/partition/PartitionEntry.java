@@ -15,13 +15,18 @@ public sealed interface PartitionEntry {
     /** A batch that ends with a {@link Backfill}. */
     int BACKFILL_FORMAT = 2;
 
+    /** A barrier of a release that stores times with its identities. */
+    int DATING_BARRIER_FORMAT = 3;
+
     Bytes encode();
 
     static PartitionEntry decode(Bytes bytes) {
-        boolean backfills = new Decoder(bytes).getByte() == BACKFILL_FORMAT;
-        Decoder in = new Decoder(bytes).expectFormat(backfills ? BACKFILL_FORMAT : FORMAT, "a partition entry");
+        int format = new Decoder(bytes).getByte();
+        boolean backfills = format == BACKFILL_FORMAT;
+        boolean dating = format == DATING_BARRIER_FORMAT;
+        Decoder in = new Decoder(bytes).expectFormat(backfills || dating ? format : FORMAT, "a partition entry");
         if (in.getBoolean()) {
-            return new Barrier(in.getFixed());
+            return new Barrier(in.getFixed(), !dating);
         }
         return new Batch(
                 in.getVarint(),
@@ -35,11 +40,15 @@ public sealed interface PartitionEntry {
     }
 
     /** Voids every batch that was judged without knowing the log up to here. */
-    record Barrier(long nonce) implements PartitionEntry {
+    record Barrier(long nonce, boolean ofOlderRelease) implements PartitionEntry {
+        public Barrier(long nonce) {
+            this(nonce, false);
+        }
+
         @Override
         public Bytes encode() {
             return new Encoder()
-                    .putByte(FORMAT)
+                    .putByte(ofOlderRelease ? FORMAT : DATING_BARRIER_FORMAT)
                     .putBoolean(true)
                     .putFixed(nonce)
                     .bytes();

@@ -72,18 +72,32 @@ public final class PartitionLeader {
         return admission != null;
     }
 
-    /** Judges a run of events. Call {@link #poll} afterwards. The reply comes exactly once. */
-    public void submit(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
-        judge(run, Verdict.TOO_LATE, realTimeMs, nowMs, reply);
+    /**
+     * Judges a run of events. Call {@link #poll} afterwards. The reply comes exactly once.
+     *
+     * @return null, unless the run must wait for the disk
+     */
+    public @Nullable Deferred submit(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
+        return judge(run, false, null, realTimeMs, nowMs, reply);
     }
 
     /** As {@link #submit}, but it backfills what is too late. While adjustments lag far, only those events wait. */
-    public void backfill(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
-        Verdict ifLate = unrecorded.size() < MAX_UNRECORDED_BACKFILLS ? Verdict.ADJUSTED : Verdict.UNKNOWN;
-        judge(run, ifLate, realTimeMs, nowMs, reply);
+    public @Nullable Deferred backfill(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
+        return judge(run, true, null, realTimeMs, nowMs, reply);
     }
 
-    private void judge(Bytes run, Verdict ifLate, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
+    /** As {@link #submit}, for a run whose search has ended. */
+    public @Nullable Deferred resume(Deferred waited, long realTimeMs, long nowMs) {
+        return judge(waited.run(), waited.backfills(), waited.search(), realTimeMs, nowMs, waited.reply());
+    }
+
+    private @Nullable Deferred judge(
+            Bytes run,
+            boolean backfills,
+            IdentityLookup.@Nullable Search finished,
+            long realTimeMs,
+            long nowMs,
+            Consumer<Verdicts> reply) {
         if (admission == null || timeS == 0) {
             reply.accept(Verdicts.of(Outcome.NOT_LEADER));
         } else if (run.length() > EventFormat.MAX_RUN_BYTES) {
@@ -92,7 +106,11 @@ public final class PartitionLeader {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
             try {
-                draft.await(admission.judge(run, timeS, realTimeMs, ifLate, draft), nowMs, reply);
+                Verdicts verdicts = admission.judge(run, timeS, realTimeMs, ifLate(backfills), finished, draft);
+                if (verdicts == null) {
+                    return new Deferred(admission.search(), run, backfills, reply);
+                }
+                draft.await(verdicts, nowMs, reply);
             } catch (MalformedException e) {
                 reply.accept(Verdicts.of(Outcome.MALFORMED));
             }
@@ -100,6 +118,14 @@ public final class PartitionLeader {
                 append(admission, null, nowMs);
             }
         }
+        return null;
+    }
+
+    private Verdict ifLate(boolean backfills) {
+        if (!backfills) {
+            return Verdict.TOO_LATE;
+        }
+        return unrecorded.size() < MAX_UNRECORDED_BACKFILLS ? Verdict.ADJUSTED : Verdict.UNKNOWN;
     }
 
     /**

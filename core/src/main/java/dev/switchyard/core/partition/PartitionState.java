@@ -72,8 +72,9 @@ public final class PartitionState {
         }
         Checkpoint from = checkpoints.get(checkpoints.size() - 1);
         if (from.index() > snapshot.index()) {
-            identities.closeGeneration(from.index(), 0);
+            identities.closeGeneration(from.index(), 0, from.timeS());
         }
+        identities.forget(from.served(), from.timeS());
         reader = new LogReader(settings, from, room.keptBytes());
     }
 
@@ -83,6 +84,9 @@ public final class PartitionState {
         long served = reader.served();
         boolean valid = reader.read(index, entry, IGNORE);
         rehearsable = false;
+        if (entry instanceof PartitionEntry.Barrier barrier && !barrier.ofOlderRelease()) {
+            identities.olderReleaseStoppedBy(beforeS);
+        }
         if (valid && entry instanceof Batch batch) {
             rehearsable = batch.events().events().length() >= LEAST_REHEARSED_BYTES;
             remember(index, batch, Math.min(batch.backfill().earliestS(), beforeS - settings.latenessS()));
@@ -131,8 +135,8 @@ public final class PartitionState {
     }
 
     private void checkpoint(long index) {
-        identities.closeGeneration(index, keepThrough);
-        identities.forget(reader.served());
+        identities.closeGeneration(index, keepThrough, reader.timeS());
+        identities.forget(reader.served(), reader.timeS());
         keepThrough = 0;
         Checkpoint reached = reader.checkpoint();
         bookmark = new Bookmark(lastEventsIndex, List.copyOf(unrecorded), reached.withoutParked());

@@ -7,6 +7,9 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges a sample of a follower's log again and again, and keeps nothing. A JVM that has never judged does it ten times
@@ -24,8 +27,15 @@ public final class Rehearsal {
     /** Claims nothing, so a rehearsal cannot change any later verdict. */
     private record ReadOnly(IdentityLookup store) implements IdentityLookup {
         @Override
-        public void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {
-            store.findOrClaim(identities, new boolean[wanted.length], found);
+        public @Nullable Search find(
+                Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+            Search unused = store.find(identities, timesNanos, found, null);
+            return null;
+        }
+
+        @Override
+        public void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {
+            store.claim(identities, new boolean[wanted.length], found);
         }
 
         @Override
@@ -76,13 +86,12 @@ public final class Rehearsal {
     public byte[] judge() {
         boolean resend = ++runs % RUNS_PER_RESEND == 0;
         Admission judging = resend ? admissionUnder(key) : admission;
-        byte[] codes = judging.judge(
-                        sample.bytes(), timeS, timeS * 1000, Verdict.TOO_LATE, new Draft(0, new Fingerprints()))
-                .codes();
+        Draft draft = new Draft(0, new Fingerprints());
+        Verdicts verdicts = judging.judge(sample.bytes(), timeS, timeS * 1000, Verdict.TOO_LATE, null, draft);
         judging.takeBatch(0, 0, 0, 0, null);
 
         admission = resend ? admissionUnder(OTHER_KEY) : admission;
-        return codes;
+        return Objects.requireNonNull(verdicts).codes();
     }
 
     private Admission admissionUnder(IdentityKey chosen) {

@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +48,13 @@ class AdmissionTest {
         }
 
         @Override
-        public void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {
+        public @Nullable Search find(
+                Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+            return null;
+        }
+
+        @Override
+        public void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {
             List<String> listed = RandomEvents.listed(identities);
             for (int i = 0; i < listed.size(); i++) {
                 String identity = listed.get(i);
@@ -66,10 +73,13 @@ class AdmissionTest {
         }
 
         @Override
-        public void closeGeneration(long index, long keepThrough) {}
+        public void closeGeneration(long index, long keepThrough, long logTimeS) {}
 
         @Override
-        public void forget(long served) {}
+        public void forget(long served, long logTimeS) {}
+
+        @Override
+        public void olderReleaseStoppedBy(long logTimeS) {}
     }
 
     private final RandomEvents events = new RandomEvents(1);

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +47,13 @@ class ParkingTest {
         public void add(Fingerprints identities, long earliestS, long latestS) {}
 
         @Override
-        public void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {}
+        public @Nullable Search find(
+                Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+            return null;
+        }
+
+        @Override
+        public void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {}
 
         @Override
         public long forgottenThroughS() {
@@ -57,10 +64,13 @@ class ParkingTest {
         public void dropClaims() {}
 
         @Override
-        public void closeGeneration(long index, long keepThrough) {}
+        public void closeGeneration(long index, long keepThrough, long logTimeS) {}
 
         @Override
-        public void forget(long served) {}
+        public void forget(long served, long logTimeS) {}
+
+        @Override
+        public void olderReleaseStoppedBy(long logTimeS) {}
     }
 
     private final Set<String> madeToWait = new HashSet<>();

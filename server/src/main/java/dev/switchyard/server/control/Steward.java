@@ -66,6 +66,7 @@ final class Steward {
                 reports,
                 now.diskLow(),
                 now.memory(),
+                now.remembered(),
                 now.strain(),
                 now.warmingUp(),
                 now.limitsReached(),

@@ -9,7 +9,18 @@ import org.jspecify.annotations.Nullable;
 public record Vitals(
         boolean diskLow,
         Heartbeat.Memory memory,
+        Heartbeat.Remembered remembered,
         Heartbeat.Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
-        @Nullable Instant certificateExpires) {}
+        @Nullable Instant certificateExpires) {
+    Vitals(
+            boolean diskLow,
+            Heartbeat.Memory memory,
+            Heartbeat.Strain strain,
+            boolean warmingUp,
+            List<String> limitsReached,
+            @Nullable Instant certificateExpires) {
+        this(diskLow, memory, Heartbeat.Remembered.ALL, strain, warmingUp, limitsReached, certificateExpires);
+    }
+}

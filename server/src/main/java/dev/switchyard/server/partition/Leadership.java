@@ -2,6 +2,7 @@ package dev.switchyard.server.partition;
 
 import dev.switchyard.core.Log;
 import dev.switchyard.core.ledger.Cursors;
+import dev.switchyard.core.partition.Deferred;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Lane;
@@ -10,6 +11,7 @@ import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.ReplicaLog;
+import dev.switchyard.storage.identity.DamagedFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One stretch of leading a partition: it takes events, and feeds every lane that the ledger waits for. */
@@ -27,13 +30,15 @@ final class Leadership implements CommitSender.Subscriber {
     private final Partitions.Shared node;
     private final PartitionLeader leader;
     private final BackfillFeeder backfills;
+    private final Consumer<DamagedFileException> onDamage;
     private final Map<Lane, LaneFeeder> feeders = new HashMap<>();
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtMs = Long.MAX_VALUE;
     private volatile long heldS;
     private boolean over;
 
-    Leadership(int partition, Feed.Source source, Partitions.Shared node) {
+    Leadership(int partition, Feed.Source source, Partitions.Shared node, Consumer<DamagedFileException> onDamage) {
+        this.onDamage = onDamage;
         this.partition = partition;
         this.source = source;
         this.node = node;
@@ -54,12 +59,29 @@ final class Leadership implements CommitSender.Subscriber {
     }
 
     void submit(Bytes events, boolean backfill, Consumer<Verdicts> reply) {
-        if (backfill) {
-            leader.backfill(events, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply);
-        } else {
-            leader.submit(events, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply);
+        long realTimeMs = node.timeline().guessRealTimeMs();
+        judge(
+                () -> backfill
+                        ? leader.backfill(events, realTimeMs, Loop.nowMs(), reply)
+                        : leader.submit(events, realTimeMs, Loop.nowMs(), reply),
+                reply);
+    }
+
+    private void judge(Supplier<@Nullable Deferred> attempt, Consumer<Verdicts> reply) {
+        try {
+            Deferred run = attempt.get();
+            if (run != null) {
+                node.longMemory().search(run, source.loop(), () -> judge(() -> resume(run), reply));
+            }
+            poll();
+        } catch (DamagedFileException e) {
+            onDamage.accept(e);
+            reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
-        poll();
+    }
+
+    private @Nullable Deferred resume(Deferred run) {
+        return leader.resume(run, node.timeline().guessRealTimeMs(), Loop.nowMs());
     }
 
     void whenRecorded(CompletableFuture<Void> recorded) {

@@ -10,7 +10,9 @@ import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.storage.Folders;
+import dev.switchyard.storage.identity.DamagedFileException;
 import dev.switchyard.storage.identity.DiskIdentityStore;
+import dev.switchyard.storage.identity.IdentitySnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,8 +49,7 @@ final class PartitionMachine implements ReplicatedMachine {
     private @Nullable Open open;
     private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
     private volatile @Nullable Leadership leadership;
-    private volatile long identities;
-    private volatile long identityBytes;
+    private volatile IdentityCounts counts = IdentityCounts.NONE;
     private volatile long parkedBytes;
     private volatile long heldParkedBytes;
 
@@ -73,6 +74,12 @@ final class PartitionMachine implements ReplicatedMachine {
         return DiskIdentityStore.checksOnRead(fileName);
     }
 
+    /** With a long memory they can fill a quarter of the disk. */
+    @Override
+    public boolean checksOnlyOnRead(String fileName) {
+        return checksOnRead(fileName);
+    }
+
     /** The slow part runs on the log's own thread, since other partitions share the loop. */
     @Override
     public void restore(@Nullable Path snapshot, long index) throws IOException {
@@ -80,7 +87,15 @@ final class PartitionMachine implements ReplicatedMachine {
         Checkpoint from = snapshot == null
                 ? Checkpoint.START
                 : Checkpoint.decode(Bytes.of(Files.readAllBytes(snapshot.resolve(CHECKPOINT_FILE))));
-        DiskIdentityStore store = DiskIdentityStore.open(folder, snapshot, index, node.background(), node.syncer());
+        var host = new DiskIdentityStore.Host(
+                node.settings(),
+                node.longMemory()::allowance,
+                node.longMemory()::inheritedThroughS,
+                node.background(),
+                node.syncer(),
+                damage -> damaged(open, damage));
+        DiskIdentityStore store = DiskIdentityStore.open(folder, snapshot, index, host);
+        counts = IdentityCounts.of(store);
         loop.await(() -> open = new Open(
                 new PartitionState(node.settings(), node.key(), store, from, List.of(), node.parking()), store, from));
     }
@@ -105,11 +120,19 @@ final class PartitionMachine implements ReplicatedMachine {
     public @Nullable Preparation preparation() {
         return CompletableFuture.supplyAsync(
                         () -> {
-                            DiskIdentityStore store = Objects.requireNonNull(open).identities;
-                            return store.isLoaded() ? null : (Preparation) () -> store.load(loop);
+                            Open current = Objects.requireNonNull(open);
+                            return current.identities.isLoaded() ? null : (Preparation) () -> load(current);
                         },
                         loop)
                 .join();
+    }
+
+    private void load(Open current) {
+        try {
+            current.identities.load(loop);
+        } catch (DamagedFileException e) {
+            loop.await(() -> damaged(current, e));
+        }
     }
 
     @Override
@@ -125,8 +148,7 @@ final class PartitionMachine implements ReplicatedMachine {
                     anteroom.open();
                 }
             }
-            identities = current.identities.size();
-            identityBytes = current.identities.memoryBytes();
+            counts = IdentityCounts.of(current.identities);
             noteParked(current.state);
             bookmarkIfDue(current);
             trimIfDue(current);
@@ -193,34 +215,43 @@ final class PartitionMachine implements ReplicatedMachine {
         }
     }
 
-    /** A damaged identity file can be rebuilt only while its part of the log is still there. */
+    /** A damaged identity file can be rebuilt only while its part of the log is still there, so they are checked first. */
     private void verifyAndTrim(Open current, Checkpoint point) {
-        if (current.equals(open)) {
-            current.identities
-                    .verify(point.index())
-                    .whenComplete((checked, damage) -> loop.execute(() -> trim(current, point, damage)));
-        }
-    }
-
-    private void trim(Open checked, Checkpoint point, @Nullable Throwable damage) {
-        if (!checked.equals(open)) {
+        if (!current.equals(open)) {
             return;
         }
-        if (damage != null) {
-            throw new IllegalStateException("an identity file is damaged; a restart rebuilds it", damage);
-        }
-        replica.trim(point.index(), into -> {
-            Files.write(into.resolve(CHECKPOINT_FILE), point.encode().copy());
-            checked.identities.snapshotTo(into, point.index());
+        IdentitySnapshot files = current.identities.snapshot(point.index());
+        node.background().execute(() -> {
+            try (files) {
+                files.verify();
+                var unused = replica.trim(point.index(), into -> {
+                    Files.write(into.resolve(CHECKPOINT_FILE), point.encode().copy());
+                    files.writeTo(into);
+                });
+            } catch (DamagedFileException e) {
+                loop.execute(() -> damaged(current, e));
+            } catch (IOException e) {
+                LOG.debug("Partition {} cannot trim its log yet", partition, e);
+            }
         });
+    }
+
+    /** Another replica leads, while this one takes the file from its log or from a peer. */
+    private void damaged(@Nullable Open current, DamagedFileException damage) {
+        if (current != null && current.equals(open)) {
+            resign();
+            current.identities.discard(damage);
+            replica.damaged(damage.file().getFileName().toString(), String.valueOf(damage.getMessage()));
+        }
     }
 
     @Override
     public void leading(boolean leading) {
         loop.execute(() -> {
             resign();
-            if (leading && open != null) {
-                Leadership started = new Leadership(partition, source(open), node);
+            Open current = open;
+            if (leading && current != null && current.identities.isLoaded()) {
+                Leadership started = new Leadership(partition, source(current), node, e -> damaged(current, e));
                 leadership = started;
                 started.start();
             }
@@ -295,10 +326,6 @@ final class PartitionMachine implements ReplicatedMachine {
         return leading == null ? 0 : leading.heldS();
     }
 
-    long identities() {
-        return identities;
-    }
-
     long parkedBytes() {
         return parkedBytes;
     }
@@ -307,8 +334,8 @@ final class PartitionMachine implements ReplicatedMachine {
         return heldParkedBytes;
     }
 
-    long identityBytes() {
-        return identityBytes;
+    IdentityCounts identities() {
+        return counts;
     }
 
     private void resign() {

@@ -16,12 +16,14 @@ import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.runtime.DiskSpace;
+import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.SideWorkers;
 import dev.switchyard.server.worker.Workers;
+import dev.switchyard.storage.identity.Holdings;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
@@ -34,6 +36,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** The partition replicas on one node, and the threads that they share. */
@@ -67,6 +70,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             Executor readers,
             Executor background,
             Executor syncer,
+            LongMemory longMemory,
             AtomicInteger leading,
             WarmUp warmUp,
             ParkingRoom parking) {
@@ -109,19 +113,21 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
         Charter charter = config.charter();
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
+        TimelineFeed timeline = new TimelineFeed(config.self().name(), wall);
         shared = new Shared(
                 config.self().name(),
                 charter.settings(),
                 key,
                 link,
                 disk,
-                new TimelineFeed(config.self().name(), wall),
+                timeline,
                 workers,
                 sender,
                 new SideWorkers(charter.settings(), link, readers),
                 readers,
                 background,
                 syncer,
+                new LongMemory(charter, timeline::get, maxHeldBytes / 4),
                 new AtomicInteger(),
                 warmUp,
                 Parking.room(MemoryBudget.ofHeap().account(MemoryBudget.Use.PARKED_EVENTS), machines.values()));
@@ -225,16 +231,23 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return machines.size();
     }
 
-    public long identities() {
+    /** One of the counts, over all replicas. */
+    public long identities(ToLongFunction<IdentityCounts> count) {
         return machines.values().stream()
-                .mapToLong(PartitionMachine::identities)
+                .map(PartitionMachine::identities)
+                .mapToLong(count)
                 .sum();
     }
 
-    public long identityBytes() {
-        return machines.values().stream()
-                .mapToLong(PartitionMachine::identityBytes)
-                .sum();
+    /** Sees whether the identities that lateness needs fit, and shares out the room that they leave. */
+    public void fit(IdentityRoom room, long rememberS) {
+        room.look(identities(IdentityCounts::needed), replicas());
+        List<Holdings> holdings = machines.values().stream()
+                .map(each -> each.identities().holdings())
+                .toList();
+        var disk = new IdentityRoom.Disk(shared.disk.totalBytes(), shared.disk.spareBytes());
+        shared.longMemory.allow(room.allow(rememberS, holdings, identities(IdentityCounts::memoryBytes), disk));
+        room.note(holdings, shared.longMemory.inheritedThroughS());
     }
 
     public long parkedBytes() {
@@ -255,5 +268,6 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         readers.shutdownNow();
         background.shutdownNow();
         syncer.shutdownNow();
+        shared.longMemory.close();
     }
 }

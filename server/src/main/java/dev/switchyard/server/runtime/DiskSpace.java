@@ -33,6 +33,15 @@ public final class DiskSpace {
         return folder.getUsableSpace();
     }
 
+    /** What is free beyond the point where it stops being roomy. */
+    public long spareBytes() {
+        return freeBytes() - 2 * reserveBytes();
+    }
+
+    private long reserveBytes() {
+        return Math.min(MAX_RESERVE_BYTES, totalBytes() / 10);
+    }
+
     public long totalBytes() {
         return folder.getTotalSpace();
     }
@@ -50,7 +59,7 @@ public final class DiskSpace {
     }
 
     private void look() {
-        long reserve = Math.min(MAX_RESERVE_BYTES, totalBytes() / 10);
+        long reserve = reserveBytes();
         long free = freeBytes();
         roomy = free > 2 * reserve;
         boolean nowLow = free < (low ? reserve + reserve / 4 : reserve);

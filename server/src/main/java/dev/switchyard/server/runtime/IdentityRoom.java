@@ -3,40 +3,68 @@ package dev.switchyard.server.runtime;
 import com.sun.management.OperatingSystemMXBean;
 import dev.switchyard.core.control.Heartbeat;
 import dev.switchyard.core.control.Heartbeat.Memory;
+import dev.switchyard.storage.identity.Allowance;
+import dev.switchyard.storage.identity.Holdings;
 import java.lang.management.ManagementFactory;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How many identities this node's memory holds. They lie outside the heap, so only the kernel would stop their growth, by
- * killing the node. It goes by their number, since an index keeps its size for a while after they have expired.
+ * This node's room for identities. They lie outside the heap, so only the kernel would stop their growth, by killing the
+ * node. Those that {@code lateness} needs come first, and only they can make it refuse events. The others get what is left.
  */
 public final class IdentityRoom {
+    /** How many nodes share this machine's memory and disk. */
+    public static final String NEIGHBOURS_PROPERTY = "switchyard.nodesOnMachine";
+
     private static final Logger LOG = LoggerFactory.getLogger(IdentityRoom.class);
-    private static final long BYTES_EACH = 6;
+    private static final long BYTES_EACH = 4;
     private static final long WARN_EVERY_MS = TimeUnit.MINUTES.toMillis(1);
 
+    /**
+     * @param memoryBytes of the machine
+     * @param heapBytes of each node
+     */
+    record Machine(long memoryBytes, long heapBytes, int nodes) {
+        /** A node's share of what the heaps leave, less a reserve for the rest of the JVMs, the workers and the kernel. */
+        long spareBytes() {
+            long reserve = (1L << 30) + memoryBytes / 6;
+            return Math.max(memoryBytes / 10, memoryBytes - nodes * heapBytes - reserve) / nodes;
+        }
+    }
+
+    /**
+     * @param totalBytes of the disk
+     * @param spareBytes what is free beyond the margin that keeps ingest safe; negative if less is free
+     */
+    public record Disk(long totalBytes, long spareBytes) {}
+
+    private final Machine machine;
     private final long limit;
+    // Tests make these small.
+    private final long mostMemoryBytes = Long.getLong("switchyard.longMemoryBytes", Long.MAX_VALUE);
+    private final long mostDiskBytes = Long.getLong("switchyard.longMemoryDiskBytes", Long.MAX_VALUE);
     private volatile Memory state = Memory.SPARE;
+    private volatile Heartbeat.Remembered remembered = Heartbeat.Remembered.ALL;
     private long warnAtMs = Long.MIN_VALUE;
 
     public IdentityRoom() {
-        this(Long.getLong("switchyard.mostIdentities", spareBytes() / BYTES_EACH));
+        this(new Machine(
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+                Runtime.getRuntime().maxMemory(),
+                Math.max(1, Integer.getInteger(NEIGHBOURS_PROPERTY, 1))));
     }
 
-    IdentityRoom(long limit) {
-        this.limit = limit;
+    IdentityRoom(Machine machine) {
+        this.machine = machine;
+        limit = Long.getLong("switchyard.mostIdentities", machine.spareBytes() / BYTES_EACH);
     }
 
-    /** What the heap leaves, less a reserve for the rest of the JVM, the workers and the kernel. */
-    private static long spareBytes() {
-        long total =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long reserve = (1L << 30) + total / 6;
-        return Math.max(total / 10, total - Runtime.getRuntime().maxMemory() - reserve);
-    }
-
+    /** How many identities that {@code lateness} needs it can hold. */
     public long limit() {
         return limit;
     }
@@ -45,16 +73,70 @@ public final class IdentityRoom {
         return state;
     }
 
-    public void look(long identities, int replicas) {
-        long arriving = Heartbeat.MOVES_INTO_A_NODE * identities / Math.max(1, replicas);
-        state = identities > limit ? Memory.FULL : identities + arriving > limit ? Memory.TIGHT : Memory.SPARE;
+    public Heartbeat.Remembered remembered() {
+        return remembered;
+    }
+
+    /** @param inheritedThroughS the latest time of any event that an earlier cluster may have counted */
+    public void note(List<Holdings> stores, long inheritedThroughS) {
+        long sinceS = stores.stream().mapToLong(Holdings::rememberedSinceS).reduce(0, Math::max);
+        long forgottenS = stores.stream().mapToLong(Holdings::forgottenThroughS).reduce(inheritedThroughS, Math::max);
+        remembered = new Heartbeat.Remembered(sinceS, forgottenS == Long.MAX_VALUE ? 0 : Math.max(0, forgottenS + 1));
+    }
+
+    /** It goes by their number, since a table keeps its size for a while after they have expired. */
+    public void look(long needed, int replicas) {
+        long arriving = Heartbeat.MOVES_INTO_A_NODE * needed / Math.max(1, replicas);
+        state = needed > limit ? Memory.FULL : needed + arriving > limit ? Memory.TIGHT : Memory.SPARE;
         if (state == Memory.FULL && Loop.nowMs() >= warnAtMs) {
             warnAtMs = Loop.nowMs() + WARN_EVERY_MS;
             LOG.warn(
-                    "This node remembers {} identities and has memory for {}: its partitions refuse events until"
+                    "This node must remember {} identities and has memory for {}: its partitions refuse events until"
                             + " some expire. Add nodes or memory.",
-                    identities,
+                    needed,
                     limit);
         }
+    }
+
+    /**
+     * What every store on the node may keep, so that the oldest identities of any of them go first.
+     *
+     * @param usedBytes the memory of all their identities
+     */
+    public Allowance allow(long rememberS, List<Holdings> stores, long usedBytes, Disk disk) {
+        List<Holdings.Spare> newestFirst = stores.stream()
+                .flatMap(store -> store.spare().stream())
+                .sorted(Comparator.comparingLong(Holdings.Spare::closedAtS).reversed())
+                .toList();
+        long neededBytes = usedBytes - sum(newestFirst, Holdings.Spare::memoryBytes);
+        long memoryBytes = Math.min(machine.memoryBytes / 10 / machine.nodes, machine.spareBytes() - neededBytes);
+        // They take no more than they leave free, so they give way long before the disk is low.
+        long heldBytes = sum(newestFirst, Holdings.Spare::diskBytes);
+        long diskBytes =
+                Math.min(disk.totalBytes / 4 / machine.nodes, (heldBytes + disk.spareBytes / machine.nodes) / 2);
+        return new Allowance(
+                rememberS,
+                firstBeyond(Math.min(memoryBytes, mostMemoryBytes), newestFirst, Holdings.Spare::memoryBytes),
+                firstBeyond(Math.min(diskBytes, mostDiskBytes), newestFirst, Holdings.Spare::diskBytes));
+    }
+
+    private static long sum(List<Holdings.Spare> parts, ToLongFunction<Holdings.Spare> bytes) {
+        return parts.stream().mapToLong(bytes).sum();
+    }
+
+    /** When the newest part that does not fit was closed. With no room at all, what expires next need not wait to be seen. */
+    private static long firstBeyond(
+            long roomBytes, List<Holdings.Spare> newestFirst, ToLongFunction<Holdings.Spare> bytes) {
+        if (roomBytes <= 0) {
+            return Long.MAX_VALUE;
+        }
+        long left = roomBytes;
+        for (Holdings.Spare part : newestFirst) {
+            left -= bytes.applyAsLong(part);
+            if (left < 0) {
+                return part.closedAtS();
+            }
+        }
+        return Long.MIN_VALUE;
     }
 }

@@ -2,28 +2,45 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityStore;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** An {@link IdentityStore} that forgets at the first moment that it may. */
+/**
+ * An {@link IdentityStore} with room of its own. Once a generation may be forgotten, it is found only by its events'
+ * times and after a search, as if on disk. It is then forgotten at once or a little later, so replicas differ.
+ */
 public final class MemoryIdentities implements IdentityStore {
+    private static final List<Integer> LONGER_S = List.of(0, 0, 3, 10, 1000);
+
     private record Print(long high, long low) {}
 
-    private record Generation(long lastIndex, long keepThrough, long latestS, Set<Print> prints) {}
+    private record Generation(long lastIndex, long keepThrough, long earliestS, long latestS, Set<Print> prints) {}
 
+    private final World world;
+    private final long longerS;
     private final List<Generation> closed = new ArrayList<>();
     private final Set<Print> claims = new LinkedHashSet<>();
     private Set<Print> open = new HashSet<>();
     private long coveredIndex = -1;
+    private long openEarliestS = Long.MAX_VALUE;
     private long openLatestS = Long.MIN_VALUE;
     private long forgottenThroughS = Long.MIN_VALUE;
+    private long served;
+
+    MemoryIdentities(World world) {
+        this.world = world;
+        longerS = world.oneOf(LONGER_S);
+    }
 
     /** What a snapshot at that index holds; or, for a later index, what a restart finds on disk. */
     MemoryIdentities through(long index) {
-        MemoryIdentities copy = new MemoryIdentities();
+        MemoryIdentities copy = new MemoryIdentities(world);
         closed.stream().filter(generation -> generation.lastIndex <= index).forEach(copy.closed::add);
         copy.coveredIndex = Math.min(index, coveredIndex);
         copy.forgottenThroughS = forgottenThroughS;
@@ -37,7 +54,6 @@ public final class MemoryIdentities implements IdentityStore {
 
     @Override
     public void add(Fingerprints identities, long earliestS, long latestS) {
-        openLatestS = Math.max(openLatestS, latestS);
         for (int i = 0; i < identities.size(); i++) {
             Print print = new Print(identities.high(i), identities.low(i));
             if (!claims.isEmpty() && claims.iterator().next().equals(print)) {
@@ -46,16 +62,34 @@ public final class MemoryIdentities implements IdentityStore {
                 claims.clear();
             }
             open.add(print);
+            openEarliestS = Math.min(openEarliestS, earliestS);
+            openLatestS = Math.max(openLatestS, latestS);
         }
     }
 
     @Override
-    public void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {
+    public @Nullable Search find(
+            Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+        boolean searches = false;
         for (int i = 0; i < identities.size(); i++) {
             Print print = new Print(identities.high(i), identities.low(i));
-            found[i] = claims.contains(print)
-                    || open.contains(print)
-                    || closed.stream().anyMatch(each -> each.prints.contains(print));
+            long timeS = Math.floorDiv(timesNanos[i], EventFormat.NANOS_PER_SECOND);
+            found[i] = open.contains(print);
+            for (Generation each : closed) {
+                boolean inMemory = each.keepThrough >= served;
+                boolean ofItsTimes = !inMemory && each.earliestS <= timeS && timeS <= each.latestS;
+                searches |= ofItsTimes;
+                found[i] |= (inMemory || (ofItsTimes && finished != null)) && each.prints.contains(print);
+            }
+        }
+        return searches && finished == null ? () -> {} : null;
+    }
+
+    @Override
+    public void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {
+        for (int i = 0; i < identities.size(); i++) {
+            Print print = new Print(identities.high(i), identities.low(i));
+            found[i] |= claims.contains(print);
             if (wanted[i] && !found[i]) {
                 claims.add(print);
             }
@@ -73,22 +107,29 @@ public final class MemoryIdentities implements IdentityStore {
     }
 
     @Override
-    public void closeGeneration(long index, long keepThrough) {
+    public void closeGeneration(long index, long keepThrough, long logTimeS) {
         if (!covers(index)) {
-            closed.add(new Generation(index, keepThrough, openLatestS, open));
-            openLatestS = Long.MIN_VALUE;
+            if (!open.isEmpty()) {
+                closed.add(new Generation(index, keepThrough, openEarliestS, openLatestS, open));
+            }
             open = new HashSet<>();
+            openEarliestS = Long.MAX_VALUE;
+            openLatestS = Long.MIN_VALUE;
             coveredIndex = index;
         }
     }
 
     @Override
-    public void forget(long served) {
-        for (Generation generation : closed) {
-            if (generation.keepThrough < served && !generation.prints.isEmpty()) {
+    public void forget(long servedNow, long logTimeS) {
+        served = servedNow;
+        for (Generation generation : List.copyOf(closed)) {
+            if (generation.keepThrough + longerS < served) {
                 forgottenThroughS = Math.max(forgottenThroughS, generation.latestS);
+                closed.remove(generation);
             }
         }
-        closed.removeIf(generation -> generation.keepThrough < served);
     }
+
+    @Override
+    public void olderReleaseStoppedBy(long logTimeS) {}
 }

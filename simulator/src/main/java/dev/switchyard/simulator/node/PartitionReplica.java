@@ -6,6 +6,7 @@ import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.Deferred;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
@@ -36,7 +37,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private final Settings settings;
     private final IdentityKey key;
     private final Map<Lane, WorkerRun> runs = new TreeMap<>();
-    private MemoryIdentities identities = new MemoryIdentities();
+    private MemoryIdentities identities;
     private PartitionState state;
     private @Nullable PartitionLeader leader;
     private long timerAtMs = Long.MAX_VALUE;
@@ -50,6 +51,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         sender = node.senderFor(partition);
         settings = charter.settings();
         key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
+        identities = new MemoryIdentities(world);
         state = stateFrom(Checkpoint.START);
         node.onTimeline(this::poll);
     }
@@ -59,7 +61,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         leader = null;
         runs.clear();
         timerAtMs = Long.MAX_VALUE;
-        MemoryIdentities stored = snapshot == null ? new MemoryIdentities() : snapshot.identities;
+        MemoryIdentities stored = snapshot == null ? new MemoryIdentities(world) : snapshot.identities;
         identities = (ownDisk && world.chance(0.7) ? identities : stored).through(Long.MAX_VALUE);
         Checkpoint from = snapshot == null ? Checkpoint.START : Checkpoint.decode(snapshot.checkpoint);
         state = stateFrom(from);
@@ -108,9 +110,23 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         if (leader == null) {
             reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         } else {
-            leader.submit(events, machine.wallMs(), world.nowMs(), reply);
-            poll();
+            searchFor(leader, leader.submit(events, machine.wallMs(), world.nowMs(), reply));
         }
+    }
+
+    /** Other runs are judged, and identities are forgotten, while a run waits for the disk. */
+    private void searchFor(PartitionLeader asked, @Nullable Deferred run) {
+        if (run != null) {
+            machine.after(world.chance(0.9) ? world.between(0, 20) : world.between(0, 1500), () -> {
+                run.search().run();
+                if (asked.equals(leader)) {
+                    searchFor(asked, asked.resume(run, machine.wallMs(), world.nowMs()));
+                } else {
+                    run.reply().accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+                }
+            });
+        }
+        poll();
     }
 
     private void poll() {

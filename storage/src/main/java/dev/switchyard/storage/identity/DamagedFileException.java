@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /** A file of identities that cannot be read, or that fails its checksum. */
-final class DamagedFileException extends UncheckedIOException {
+public final class DamagedFileException extends UncheckedIOException {
     private final transient Path file;
 
     DamagedFileException(Path file, IOException cause) {
@@ -13,7 +13,7 @@ final class DamagedFileException extends UncheckedIOException {
         this.file = file;
     }
 
-    Path file() {
+    public Path file() {
         return file;
     }
 }

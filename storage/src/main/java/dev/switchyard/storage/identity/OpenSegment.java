@@ -1,191 +1,135 @@
 package dev.switchyard.storage.identity;
 
+import static dev.switchyard.storage.identity.SegmentFormat.ENTRY_BYTES;
+import static dev.switchyard.storage.identity.SegmentFormat.MIN_BLOCKS;
+
 import dev.switchyard.core.partition.Fingerprints;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The newest identities in full, and after them those that the leader has claimed. They are hashed only once somebody
- * looks one up, which a follower never does.
- */
+/** The newest identities in full. Each goes straight into its block of the file to be, so nothing is sorted or hashed. */
 final class OpenSegment {
-    private static final int MIN_CAPACITY = 64;
-    private static final int MAX_PER_CHAIN = 3;
-    private static final int BATCH = 256;
-    private static final long FILTER = -1L << Integer.SIZE;
+    /** The first block fills when the average is near this. */
+    static final int USUAL_BLOCK_ENTRIES = 200;
 
-    /** Bounds the pause in which a segment is sorted and indexed. */
-    static final int MAX_ENTRIES = 1 << 18;
+    private static final int MAX_BLOCK_ENTRIES = 256;
+    /** Bounds the pause in which a segment is sealed. */
+    private static final int MAX_BLOCKS = 8192;
 
-    private long[] highs = new long[MIN_CAPACITY];
-    private int[] lows = new int[MIN_CAPACITY];
+    private static final int LEAST_ROOM = 4;
+
+    private int[] filled = new int[0];
+    private byte[] bytes = new byte[0];
+    /** How many entries each block has room for. */
+    private int room;
+
     private int count;
-    /** Where the claims end. */
-    private int end;
-    /** A 32-bit filter of each chain's hashes, over its first position plus 1. */
-    private long[] heads = new long[MIN_CAPACITY];
-    /** For each entry, the next position in its chain plus 1. */
-    private int[] next = new int[0];
+    private int lastCount;
+    private EventTimes times = EventTimes.NONE;
 
-    private int hashed;
-    private int lastEnd;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
-    private long touched;
-
-    /** Without the claims. */
     int count() {
         return count;
     }
 
     long memoryBytes() {
-        return (long) highs.length * SegmentFormat.ENTRY_BYTES
-                + (long) heads.length * Long.BYTES
-                + (long) next.length * Integer.BYTES;
+        return bytes.length + (long) filled.length * Integer.BYTES;
     }
 
-    /** A leader adds what it has claimed, in that order, so all is in place already. */
-    void add(Fingerprints identities, int from, int length) {
-        if (!areNextClaims(identities, from, length)) {
-            dropClaims();
-            reserve(length);
-            for (int i = 0; i < length; i++) {
-                highs[count + i] = identities.high(from + i);
-                lows[count + i] = (int) identities.low(from + i);
-            }
-            end += length;
-        }
-        count += length;
-    }
-
-    private boolean areNextClaims(Fingerprints identities, int from, int length) {
-        if (length > end - count) {
-            return false;
-        }
-        long difference = 0;
-        for (int i = 0; i < length; i++) {
-            difference |= highs[count + i] ^ identities.high(from + i);
-            difference |= lows[count + i] ^ (int) identities.low(from + i);
-        }
-        return difference == 0;
-    }
-
-    void dropClaims() {
-        if (end > count) {
-            end = count;
-            unhash();
+    /** Says, while it is empty, about how many identities should fill it. */
+    void expect(long entries) {
+        long fitting = Long.highestOneBit(entries / USUAL_BLOCK_ENTRIES);
+        int blocks = (int) Math.max(MIN_BLOCKS, Math.min(MAX_BLOCKS, fitting));
+        if (blocks != filled.length) {
+            filled = new int[blocks];
+            room = Math.max(LEAST_ROOM, room);
+            bytes = new byte[blocks * room * ENTRY_BYTES];
         }
     }
 
-    private void reserve(int more) {
-        if (end + more > highs.length) {
-            highs = Arrays.copyOf(highs, end + more + end / 8);
-            lows = Arrays.copyOf(lows, highs.length);
+    /** Returns how many it took, which is fewer once it is full. */
+    int add(Fingerprints identities, int from, int length, EventTimes theirs) {
+        int taken = fill(identities, from, from + length) - from;
+        while (taken < length && room < MAX_BLOCK_ENTRIES) {
+            widen();
+            taken = fill(identities, from + taken, from + length) - from;
+        }
+        count += taken;
+        times = taken == 0 ? times : times.and(theirs);
+        return taken;
+    }
+
+    /** Takes them all, however large its blocks get. */
+    void addAll(Fingerprints identities, EventTimes theirs) {
+        for (int from = 0; (from += add(identities, from, identities.size() - from, theirs)) < identities.size(); ) {
+            widen();
         }
     }
 
-    /** In order: marks those that it holds as found, and claims each wanted one that is still not found. */
-    void findOrClaim(Fingerprints identities, boolean[] wanted, boolean[] found) {
-        reserve(identities.size());
-        hashAll(end + identities.size());
-        for (int from = 0; from < identities.size(); from += BATCH) {
-            int until = Math.min(identities.size(), from + BATCH);
-            long sum = 0;
-            for (int i = from; i < until; i++) {
-                sum += heads[chain(identities.high(i))];
-            }
-            touched = sum;
-            findOrClaim(identities, from, until, wanted, found);
-        }
-        hashed = end;
-    }
-
-    private void findOrClaim(Fingerprints identities, int from, int until, boolean[] wanted, boolean[] found) {
+    private int fill(Fingerprints identities, int from, int until) {
+        int shift = -Integer.numberOfTrailingZeros(filled.length);
         for (int i = from; i < until; i++) {
             long high = identities.high(i);
-            int low = (int) identities.low(i);
-            if (found[i] || contains(high, low)) {
-                found[i] = true;
-            } else if (wanted[i]) {
-                highs[end] = high;
-                lows[end] = low;
-                link(end++);
+            int block = (int) (high >>> shift);
+            int slot = filled[block];
+            if (slot == room) {
+                return i;
             }
+            filled[block] = slot + 1;
+            SegmentFormat.put(bytes, (block * room + slot) * ENTRY_BYTES, high, (int) identities.low(i));
         }
+        return until;
     }
 
-    private boolean contains(long high, int low) {
-        long head = heads[chain(high)];
-        if ((filterBits(high) & ~head) != 0) {
-            return false;
+    private void widen() {
+        byte[] wider = new byte[2 * bytes.length];
+        for (int block = 0; block < filled.length; block++) {
+            int at = block * room * ENTRY_BYTES;
+            System.arraycopy(bytes, at, wider, 2 * at, filled[block] * ENTRY_BYTES);
         }
-        for (int link = (int) head; link != 0; link = next[link - 1]) {
-            if (highs[link - 1] == high && lows[link - 1] == low) {
-                return true;
+        bytes = wider;
+        room *= 2;
+    }
+
+    boolean contains(long high, int low) {
+        int block = SegmentFormat.block(high, filled.length);
+        return count > 0 && SegmentFormat.CURRENT.contains(bytes, block * room * ENTRY_BYTES, filled[block], high, low);
+    }
+
+    /** Moves the entries into a segment that is not yet on disk. Blocks that are far from full are joined. */
+    Segment seal(Path folder, Segment.Key key, Segment.@Nullable End end) {
+        SegmentFormat format = SegmentFormat.CURRENT;
+        int fitting = Integer.highestOneBit(2 * count / USUAL_BLOCK_ENTRIES);
+        int blocks = Math.max(MIN_BLOCKS, Math.min(filled.length, fitting));
+        int joined = filled.length / blocks;
+        Segment.Header header = new Segment.Header(format, key, count, blocks, times, end);
+        byte[] image = new byte[format.position(header, blocks, count)];
+        int[] entriesBefore = new int[blocks + 1];
+        int entries = 0;
+        for (int block = 0; block < blocks; block++) {
+            for (int part = block * joined; part < (block + 1) * joined; part++) {
+                int at = format.position(header, block, entries);
+                System.arraycopy(bytes, part * room * ENTRY_BYTES, image, at, filled[part] * ENTRY_BYTES);
+                entries += filled[part];
             }
+            entriesBefore[block + 1] = entries;
+            int start = format.position(header, block, entriesBefore[block]);
+            Checksums.seal(image, start, format.position(header, block + 1, entries), block);
         }
-        return false;
-    }
-
-    private void hashAll(int capacity) {
-        if (next.length < capacity) {
-            next = Arrays.copyOf(next, highs.length);
-        }
-        if (heads.length * MAX_PER_CHAIN < capacity) {
-            heads = new long[2 * Integer.highestOneBit(capacity / MAX_PER_CHAIN)];
-            hashed = 0;
-        }
-        for (int position = hashed; position < end; position++) {
-            link(position);
-        }
-    }
-
-    private void link(int position) {
-        long high = highs[position];
-        long head = heads[chain(high)];
-        next[position] = (int) head;
-        heads[chain(high)] = (head & FILTER) | filterBits(high) | (position + 1);
-    }
-
-    private int chain(long high) {
-        return (int) (high >>> Integer.SIZE) & (heads.length - 1);
-    }
-
-    /** Up to four of the top 32. A shift takes only the low 5 bits of its distance. */
-    private static long filterBits(long high) {
-        int bits = (int) high;
-        return (long) ((1 << bits) | (1 << (bits >>> 5)) | (1 << (bits >>> 10)) | (1 << (bits >>> 15))) << Integer.SIZE;
-    }
-
-    /** Moves the entries, but not the claims, into a segment that is not yet on disk. */
-    Segment seal(Path folder, Segment.Header header) {
-        Segment segment = SegmentFormat.encode(folder, header, highs, lows);
         clear();
-        return segment;
+        return SegmentFormat.finish(folder, header, entriesBefore, image);
     }
 
-    /** Keeps the claims, and its arrays unless they were mostly unused twice in a row: a generation ends with a small part. */
+    /** Keeps its arrays unless they were mostly unused twice in a row: a generation ends with a small part. */
     void clear() {
-        int claims = end - count;
-        System.arraycopy(highs, count, highs, 0, claims);
-        System.arraycopy(lows, count, lows, 0, claims);
-        int used = Math.max(end, lastEnd);
-        lastEnd = end;
-        if (highs.length > 2 * used + MIN_CAPACITY) {
-            highs = Arrays.copyOf(highs, used + MIN_CAPACITY);
-            lows = Arrays.copyOf(lows, highs.length);
+        if (4L * Math.max(count, lastCount) < (long) filled.length * room) {
+            filled = new int[0];
+            bytes = new byte[0];
+            room = 0;
         }
-        if (heads.length > (hashed == 0 ? 0 : used) + MIN_CAPACITY) {
-            heads = new long[MIN_CAPACITY];
-            next = new int[0];
-        }
-        unhash();
+        Arrays.fill(filled, 0);
+        lastCount = count;
         count = 0;
-        end = claims;
-    }
-
-    private void unhash() {
-        Arrays.fill(heads, 0);
-        hashed = 0;
+        times = EventTimes.NONE;
     }
 }

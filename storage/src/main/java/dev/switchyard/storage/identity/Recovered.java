@@ -5,14 +5,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,86 +22,106 @@ import org.slf4j.LoggerFactory;
  * What a store starts from: a snapshot's generations, which must all be there, and then the unbroken chain of later
  * ones in its own folder. The log rebuilds whatever comes after a break.
  *
- * @param coveredThrough every identity up to this log index is in the segments, or forgotten
+ * @param coveredThrough every identity up to this log index is in the volumes, or forgotten
  */
-record Recovered(List<Segment> segments, long forgottenThrough, long coveredThrough) {
+record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
     private static final Logger LOG = LoggerFactory.getLogger(Recovered.class);
 
     /** A power cut tears what the kernel had not written back. That is routine, so it is found before the replica votes. */
     private static final long UNSYNCED_MS = 45_000;
 
+    /** All the segments of one generation, or of several that were merged. */
+    private record Generation(List<Segment> parts, boolean inSnapshot) {
+        long afterIndex() {
+            return parts.get(0).key().afterIndex();
+        }
+
+        Segment.End end() {
+            return Objects.requireNonNull(parts.get(parts.size() - 1).header().end());
+        }
+
+        long writtenMs() {
+            return parts.get(parts.size() - 1).file().toFile().lastModified();
+        }
+    }
+
     /** Leaves the folder with exactly the files of the result. It checks headers, and the blocks of the newest files. */
-    static Recovered from(Path folder, @Nullable Path snapshot, long snapshotIndex) throws IOException {
-        Extent promised = snapshot == null ? new Extent(-1, 0) : Extent.read(snapshot);
-        List<List<Segment>> shared = snapshot == null ? List.of() : generations(snapshot);
-        if (shared.stream().mapToInt(List::size).sum() != promised.segments()) {
+    static Recovered from(Path folder, @Nullable Path snapshot, long snapshotIndex, long latenessS) throws IOException {
+        Extent promised = snapshot == null ? Extent.WHOLE : Extent.read(snapshot);
+        List<Generation> shared = snapshot == null ? List.of() : generations(snapshot, true);
+        if (shared.stream().mapToInt(each -> each.parts.size()).sum() != promised.segments()) {
             throw new IOException("the snapshot " + snapshot + " has missing or damaged identity files");
         }
-        long forgotten = Math.max(promised.forgottenThrough(), forgottenInCache(folder));
-        List<Segment> kept = shared.stream()
-                .filter(parts -> endIndex(parts, -1) > forgotten)
-                .flatMap(List::stream)
-                .toList();
-        long start = Math.max(forgotten, snapshotIndex);
-        List<Segment> cached = chain(folder, start);
-        Set<Path> wanted = cached.stream().map(Segment::file).collect(Collectors.toSet());
-        for (Path file : Folders.list(folder, Segment.FILE_PREFIX)) {
-            if (!wanted.contains(file)) {
-                Files.delete(file);
-            }
+        Extent extent = newer(promised, cachedExtent(folder), snapshotIndex, latenessS);
+        List<Generation> chain = chain(shared, generations(folder, false), extent.forgottenThrough(), snapshotIndex);
+        List<TagFile> tags = new ArrayList<>(readable(folder, TagFile.FILE_PREFIX, TagFile::open));
+        if (snapshot != null) {
+            tags.addAll(readable(snapshot, TagFile.FILE_PREFIX, TagFile::open));
         }
-        new Extent(forgotten, 0).write(folder);
-        List<Segment> segments = new ArrayList<>();
-        for (Segment segment : kept) {
-            segments.add(segment.linkInto(folder));
-        }
-        segments.addAll(cached);
-        return new Recovered(segments, forgotten, endIndex(cached, start));
+        extent.write(folder);
+        List<Segment> segments = gather(chain, folder);
+        List<Volume> volumes = StoredVolumes.match(segments, tags, folder);
+        long chained = chain.isEmpty() ? -1 : chain.get(chain.size() - 1).end().index();
+        return new Recovered(volumes, extent, Math.max(chained, Math.max(snapshotIndex, extent.forgottenThrough())));
     }
 
-    /** Where the last of these whole generations ends. */
-    static long endIndex(List<Segment> segments, long ifNone) {
-        return segments.isEmpty()
-                ? ifNone
-                : Objects.requireNonNull(
-                                segments.get(segments.size() - 1).header().end())
-                        .index();
-    }
-
-    private static long forgottenInCache(Path folder) throws IOException {
+    private static Extent cachedExtent(Path folder) throws IOException {
         try {
-            return Extent.read(folder).forgottenThrough();
+            return Extent.read(folder);
         } catch (DamagedFileException e) {
             Files.deleteIfExists(e.file());
-            return -1;
+            return Extent.WHOLE;
         }
     }
 
-    /** The whole generations that follow on from this index with no gap. */
-    private static List<Segment> chain(Path folder, long afterIndex) throws IOException {
-        List<Segment> chain = new ArrayList<>();
+    /** A leader's snapshot may remember what this replica has forgotten, which is of use unless a gap would follow it. */
+    private static Extent newer(Extent promised, Extent cached, long snapshotIndex, long latenessS) {
+        if (cached.forgottenThrough() > snapshotIndex) {
+            return cached;
+        }
+        boolean datable = cached.isDated() && !promised.isDated();
+        return (datable ? promised.dated(cached.upgradedAtS(), latenessS) : promised).with(cached);
+    }
+
+    /**
+     * The fewest generations that follow on from an index with no gap. A snapshot is whole, so it holds no identities
+     * where it has no generation. Two replicas merge differently, so generations may overlap, which does no harm.
+     */
+    private static List<Generation> chain(
+            List<Generation> shared, List<Generation> cached, long afterIndex, long snapshotIndex) {
+        long syncedMs = cached.stream().mapToLong(Generation::writtenMs).max().orElse(0) - UNSYNCED_MS;
+        List<Generation> all = Stream.concat(shared.stream(), cached.stream())
+                .sorted(Comparator.comparingLong(Generation::afterIndex))
+                .toList();
+        List<Generation> chain = new ArrayList<>();
         long covered = afterIndex;
-        List<List<Segment>> generations = generations(folder);
-        long syncedMs =
-                generations.stream().mapToLong(Recovered::writtenMs).max().orElse(0) - UNSYNCED_MS;
-        for (List<Segment> generation : generations) {
-            if (generation.get(0).header().afterIndex() <= covered
-                    && endIndex(generation, covered) > covered
-                    && (writtenMs(generation) < syncedMs || isIntact(generation))) {
-                chain.addAll(generation);
-                covered = endIndex(generation, covered);
+        for (int next = 0, nextShared = 0; next < all.size(); ) {
+            while (nextShared < shared.size() && shared.get(nextShared).end().index() <= covered) {
+                nextShared++;
             }
+            long emptyThrough =
+                    nextShared < shared.size() ? shared.get(nextShared).afterIndex() : snapshotIndex;
+            covered = Math.max(covered, emptyThrough);
+            Generation best = null;
+            for (; next < all.size() && all.get(next).afterIndex() <= covered; next++) {
+                Generation other = all.get(next);
+                if (other.end().index() > (best == null ? covered : best.end().index())
+                        && (other.inSnapshot || other.writtenMs() < syncedMs || isIntact(other))) {
+                    best = other;
+                }
+            }
+            if (best == null) {
+                break;
+            }
+            chain.add(best);
+            covered = best.end().index();
         }
         return chain;
     }
 
-    private static long writtenMs(List<Segment> generation) {
-        return generation.get(generation.size() - 1).file().toFile().lastModified();
-    }
-
-    private static boolean isIntact(List<Segment> generation) {
+    private static boolean isIntact(Generation generation) {
         try {
-            generation.forEach(segment -> segment.verify(new byte[0]));
+            generation.parts.forEach(Segment::verify);
             return true;
         } catch (DamagedFileException e) {
             LOG.debug("Passing over a generation: {}", e.getMessage());
@@ -108,39 +129,65 @@ record Recovered(List<Segment> segments, long forgottenThrough, long coveredThro
         }
     }
 
-    /** The whole generations in a folder, oldest first. */
-    private static List<List<Segment>> generations(Path folder) throws IOException {
-        SortedMap<Long, Map<Long, Segment>> generations = new TreeMap<>();
+    /** Deletes the folder's other segments, and links in those of the snapshot. */
+    private static List<Segment> gather(List<Generation> chain, Path folder) throws IOException {
+        Set<Path> wanted = new HashSet<>();
+        chain.forEach(generation -> generation.parts.forEach(part -> wanted.add(part.file())));
         for (Path file : Folders.list(folder, Segment.FILE_PREFIX)) {
-            try {
-                Segment segment = SegmentFormat.open(file);
-                generations
-                        .computeIfAbsent(segment.header().afterIndex(), index -> new HashMap<>())
-                        .put(segment.header().offset(), segment);
-            } catch (DamagedFileException e) {
-                LOG.debug("Passing over a file: {}", e.getMessage());
+            if (!wanted.contains(file)) {
+                Files.delete(file);
             }
         }
-        return generations.values().stream()
-                .map(Recovered::whole)
-                .filter(parts -> !parts.isEmpty())
+        List<Segment> segments = new ArrayList<>();
+        for (Generation generation : chain) {
+            for (Segment part : generation.parts) {
+                Segment own = generation.inSnapshot ? part.linkInto(folder) : part;
+                own.closeGeneration(generation.end());
+                own.markSynced();
+                if (generation.inSnapshot) {
+                    own.trust();
+                }
+                segments.add(own);
+            }
+        }
+        return segments;
+    }
+
+    /** The whole generations in a folder, oldest first. */
+    private static List<Generation> generations(Path folder, boolean inSnapshot) throws IOException {
+        Map<Segment.Key, Segment> segments = new HashMap<>();
+        readable(folder, Segment.FILE_PREFIX, SegmentFormat::open).forEach(each -> segments.put(each.key(), each));
+        return segments.values().stream()
+                .filter(first -> first.key().offset() == 0)
+                .map(first -> new Generation(whole(first, segments), inSnapshot))
+                .filter(generation -> !generation.parts.isEmpty())
+                .sorted(Comparator.comparingLong(Generation::afterIndex))
                 .toList();
     }
 
     /** One generation's segments in order, or none if any is missing. */
-    private static List<Segment> whole(Map<Long, Segment> byOffset) {
+    private static List<Segment> whole(Segment first, Map<Segment.Key, Segment> segments) {
         List<Segment> parts = new ArrayList<>();
-        for (Segment part = byOffset.get(0L);
-                part != null;
-                part = byOffset.get(part.header().offset() + part.count())) {
+        for (Segment part = first; part != null; ) {
             parts.add(part);
-            if (part.header().run() != parts.get(0).header().run()) {
-                break;
-            }
             if (part.header().end() != null) {
                 return parts;
             }
+            Segment.Key key = part.key();
+            part = segments.get(new Segment.Key(key.run(), key.afterIndex(), key.offset() + part.count()));
         }
         return List.of();
+    }
+
+    private static <T> List<T> readable(Path folder, String prefix, Function<Path, T> open) throws IOException {
+        List<T> opened = new ArrayList<>();
+        for (Path file : Folders.list(folder, prefix)) {
+            try {
+                opened.add(open.apply(file));
+            } catch (DamagedFileException e) {
+                LOG.debug("Passing over a file: {}", e.getMessage());
+            }
+        }
+        return opened;
     }
 }

@@ -1,54 +1,69 @@
 package dev.switchyard.storage.identity;
 
+import dev.switchyard.core.partition.Fingerprints;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A generation, or part of a large one: fingerprints that never change. It is read from memory until it is on disk. */
-final class Segment {
+/**
+ * Fingerprints that never change: a generation, part of a large one, or several small ones. It is read from memory
+ * until it is on disk. Any thread may read it.
+ */
+final class Segment implements Haystack {
     static final String FILE_PREFIX = "ids-";
 
     private static final int CHUNK_BYTES = 256 << 10;
+    private static final int BATCH = 2048;
 
-    /** What {@code closeGeneration} was given. */
-    record End(long index, long keepThrough) {}
+    /** What {@code closeGeneration} was given. An older release stored no {@code closedAtS}. */
+    record End(long index, long keepThrough, long closedAtS) {}
 
     /**
      * @param run names the run that wrote it. Another run may have cut the same generation in other places.
      * @param afterIndex its generation holds every identity in the log after this index, up to its end
      * @param offset how many of the generation's identities are in earlier segments
-     * @param end null unless this is the generation's last segment
      */
-    record Header(
-            long run,
-            long afterIndex,
-            long offset,
-            int count,
-            @Nullable End end) {
-        String fileName() {
-            return FILE_PREFIX + (afterIndex + 1) + "-" + offset;
-        }
-    }
+    record Key(long run, long afterIndex, long offset) {}
 
-    interface Blocks {
-        void accept(byte[] bytes, int from, int entries);
+    /** @param end null unless this is the generation's last segment */
+    record Header(
+            SegmentFormat format,
+            Key key,
+            int count,
+            int blocks,
+            EventTimes times,
+            @Nullable End end) {}
+
+    private interface Visitor {
+        void accept(byte[] bytes, int from, int entries, int block);
     }
 
     private final Path file;
     private final Header header;
-    private final int[] positions;
     private volatile byte @Nullable [] image;
-    private volatile boolean forgotten;
+    private volatile int @Nullable [] directory;
+    private volatile boolean retired;
+    private volatile boolean checked;
+    private volatile boolean synced;
 
-    Segment(Path file, Header header, int[] positions, byte @Nullable [] image) {
+    // The store's thread alone uses these.
+    private EventTimes times;
+    private @Nullable End generationEnd;
+    private long serial;
+
+    Segment(Path file, Header header, int @Nullable [] directory, byte @Nullable [] image) {
         this.file = file;
         this.header = header;
-        this.positions = positions;
+        this.directory = directory;
         this.image = image;
+        times = header.times();
+        generationEnd = header.end();
     }
 
     Path file() {
@@ -59,120 +74,202 @@ final class Segment {
         return header;
     }
 
+    Key key() {
+        return header.key();
+    }
+
     int count() {
         return header.count();
     }
 
-    long directoryBytes() {
-        return (long) positions.length * Integer.BYTES;
+    EventTimes times() {
+        return times;
+    }
+
+    /** Null while its generation is open. */
+    @Nullable
+    End generationEnd() {
+        return generationEnd;
+    }
+
+    void closeGeneration(End end) {
+        generationEnd = end;
+    }
+
+    /** Whether its generation has closed, and need not be remembered at this count of served seconds. */
+    boolean isExpiredAt(long served) {
+        return generationEnd != null && generationEnd.keepThrough() < served;
+    }
+
+    /** Bounds the times that an older release did not store. */
+    void date(long upgradedAtS, long maxFutureS) {
+        if (header.format() == SegmentFormat.UNDATED) {
+            End end = Objects.requireNonNull(generationEnd);
+            generationEnd = new End(end.index(), end.keepThrough(), upgradedAtS);
+            times = new EventTimes(Long.MIN_VALUE, upgradedAtS + maxFutureS);
+        }
+    }
+
+    /** Rises with each segment that this run seals. Those of earlier runs have 0. */
+    long serial() {
+        return serial;
+    }
+
+    void number(long next) {
+        serial = next;
+    }
+
+    long memoryBytes() {
+        int[] held = directory;
+        return held == null ? 0 : (long) held.length * Integer.BYTES;
+    }
+
+    long fileBytes() {
+        return header.format().position(header, header.blocks(), header.count());
+    }
+
+    /** A look-up then takes two reads instead of one. */
+    void dropDirectory() {
+        directory = null;
     }
 
     /** The same file under another folder. */
     Segment linkInto(Path folder) throws IOException {
-        return new Segment(Files.createLink(folder.resolve(header.fileName()), file), header, positions, null);
+        return new Segment(Files.createLink(folder.resolve(file.getFileName()), file), header, null, null);
     }
 
     /** No fsync: the log can rebuild a torn file. Files are synced later, for a bookmark or a snapshot. */
     void write() throws IOException {
-        byte[] unwritten = image;
-        if (unwritten != null && !forgotten) {
+        if (image != null && !retired) {
             try (OutputStream out = new FileOutputStream(file.toFile())) {
-                for (int at = 0; at < unwritten.length; at += CHUNK_BYTES) {
-                    out.write(unwritten, at, Math.min(CHUNK_BYTES, unwritten.length - at));
-                }
+                writeTo(out);
             }
-            image = null;
         }
+    }
+
+    void writeTo(OutputStream out) throws IOException {
+        byte[] unwritten = Objects.requireNonNull(image);
+        for (int at = 0; at < unwritten.length; at += CHUNK_BYTES) {
+            out.write(unwritten, at, Math.min(CHUNK_BYTES, unwritten.length - at));
+        }
+        image = null;
     }
 
     boolean isWritten() {
         return image == null;
     }
 
-    void markForgotten() {
-        forgotten = true;
+    boolean isSynced() {
+        return synced;
     }
 
-    boolean contains(long high, int low, OpenFiles files) {
-        int block = SegmentFormat.block(high, positions.length - 1);
-        byte[] unwritten = image;
-        if (unwritten != null) {
-            return contains(unwritten, positions[block], entries(block), high, low);
-        }
+    void markSynced() {
+        synced = true;
+    }
+
+    /** No {@link #verify} will read it. */
+    void trust() {
+        checked = true;
+    }
+
+    /** It is forgotten or merged, so its file may vanish. */
+    void retire() {
+        retired = true;
+    }
+
+    boolean isRetired() {
+        return retired;
+    }
+
+    @Override
+    public boolean contains(long high, int low, OpenFiles files) {
+        SegmentFormat format = header.format();
+        int block = SegmentFormat.block(high, header.blocks());
         try {
-            int length = positions[block + 1] - positions[block];
-            byte[] bytes = files.read(this, positions[block], length);
-            SegmentFormat.check(bytes, 0, length, block);
-            return contains(bytes, 0, entries(block), high, low);
+            int[] held = directory;
+            int[] before = held != null ? held : format.readDirectory(files, file, block);
+            int first = before[held != null ? block : 0];
+            int entries = before[held != null ? block + 1 : 1] - first;
+            int position = format.position(header, block, first);
+            byte[] unwritten = image;
+            if (unwritten != null) {
+                return format.contains(unwritten, position, entries, high, low);
+            }
+            int length = format.blockBytes(header, entries);
+            byte[] bytes = files.read(file, position, length);
+            Checksums.check(bytes, 0, length, block);
+            return format.contains(bytes, 0, entries, high, low);
         } catch (IOException e) {
             throw new DamagedFileException(file, e);
         }
     }
 
-    private static boolean contains(byte[] bytes, int from, int entries, long high, int low) {
-        for (int i = 0; i < entries; i++) {
-            int at = from + i * SegmentFormat.ENTRY_BYTES;
-            if (SegmentFormat.high(bytes, at) == high && SegmentFormat.low(bytes, at) == low) {
-                return true;
+    /** Reads the whole file back, unless that has been done, and throws if it is damaged. */
+    void verify() {
+        if (!checked && !retired) {
+            boolean fromDisk = isWritten();
+            try {
+                forEachBlock((bytes, from, entries, block) -> {});
+                checked = fromDisk;
+            } catch (DamagedFileException e) {
+                if (!retired) {
+                    throw e;
+                }
             }
         }
-        return false;
     }
 
-    /** Reads the whole file back, and throws if it is damaged. Returns the buffer or a larger one. */
-    byte[] verify(byte[] buffer) {
-        return forEachBlock(0, -1, buffer, (bytes, from, entries) -> {});
+    /** Gives the checked fingerprints, in the order of their blocks. The list is reused. */
+    void forEachBatch(Consumer<Fingerprints> taker) {
+        Fingerprints batch = new Fingerprints();
+        forEachBlock((bytes, from, entries, block) -> {
+            header.format().decode(bytes, from, entries, block, header.blocks(), batch);
+            if (batch.size() >= BATCH || block == header.blocks() - 1) {
+                taker.accept(batch);
+                batch.clear();
+            }
+        });
     }
 
-    /**
-     * Gives the checked blocks for a range of fingerprints, in hash order, on any thread. It may stop early if the
-     * segment is forgotten meanwhile.
-     *
-     * @return the buffer or a larger one, for the next call
-     */
-    byte[] forEachBlock(long firstHigh, long lastHigh, byte[] buffer, Blocks blocks) {
-        int first = SegmentFormat.block(firstHigh, positions.length - 1);
-        int end = SegmentFormat.block(lastHigh, positions.length - 1) + 1;
+    private void forEachBlock(Visitor visitor) {
+        SegmentFormat format = header.format();
         byte[] unwritten = image;
         if (unwritten != null) {
-            for (int block = first; block < end; block++) {
-                blocks.accept(unwritten, positions[block], entries(block));
+            int[] before = format.directoryIn(unwritten, header);
+            for (int block = 0; block < header.blocks(); block++) {
+                int position = format.position(header, block, before[block]);
+                visitor.accept(unwritten, position, before[block + 1] - before[block], block);
             }
-            return buffer;
+            return;
         }
         try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-            return readBlocks(input, first, end, buffer, blocks);
+            byte[] preamble = new byte[format.position(header, 0, 0)];
+            input.readFully(preamble);
+            readBlocks(input, format.directoryIn(preamble, header), visitor);
         } catch (IOException e) {
-            if (!forgotten) {
-                throw new DamagedFileException(file, e);
-            }
-            return buffer;
+            throw new DamagedFileException(file, e);
         }
     }
 
-    private byte[] readBlocks(RandomAccessFile input, int first, int end, byte[] buffer, Blocks blocks)
-            throws IOException {
-        input.seek(positions[first]);
-        byte[] bytes = buffer;
-        int block = first;
-        while (block < end) {
-            int start = positions[block];
-            int until = block + 1;
-            while (until < end && positions[until + 1] - start <= CHUNK_BYTES) {
-                until++;
+    private void readBlocks(RandomAccessFile input, int[] before, Visitor visitor) throws IOException {
+        SegmentFormat format = header.format();
+        byte[] bytes = new byte[0];
+        int block = 0;
+        while (block < header.blocks()) {
+            int length = 0;
+            int until = block;
+            for (; until < header.blocks() && length < CHUNK_BYTES; until++) {
+                length += format.blockBytes(header, before[until + 1] - before[until]);
             }
-            int length = positions[until] - start;
             bytes = bytes.length < length ? new byte[length + length / 8] : bytes;
             input.readFully(bytes, 0, length);
-            for (; block < until; block++) {
-                SegmentFormat.check(bytes, positions[block] - start, positions[block + 1] - start, block);
-                blocks.accept(bytes, positions[block] - start, entries(block));
+            for (int at = 0; block < until; block++) {
+                int entries = before[block + 1] - before[block];
+                int end = at + format.blockBytes(header, entries);
+                Checksums.check(bytes, at, end, block);
+                visitor.accept(bytes, at, entries, block);
+                at = end;
             }
         }
-        return bytes;
-    }
-
-    private int entries(int block) {
-        return (positions[block + 1] - positions[block] - SegmentFormat.CHECKSUM_BYTES) / SegmentFormat.ENTRY_BYTES;
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchyard.storage.identity;
 
+import dev.switchyard.core.partition.Fingerprints;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.invoke.MethodHandles;
@@ -9,156 +10,170 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 
 /**
- * A segment's file, little-endian. The top bits of a fingerprint choose its block, so one small read finds it.
+ * A segment's file, little-endian. The top bits of a 96-bit fingerprint choose its block, so one small read finds it.
  *
  * <pre>
  * header     format:4 count:4 run:8 afterIndex:8 offset:8 endIndex:8 (-1 if the generation goes on) keepThrough:8
+ *            closedAtS:8 earliestS:8 latestS:8 blocks:4 checksum:4
  * directory  for each block, and one more: the number of entries before it:4
- *            CRC32C of header and directory:4
- * blocks     96-bit fingerprints, then their CRC32C:4, exclusive-or the block's number plus 1
+ * blocks     fingerprints without their top byte:11, then a checksum:4
  * </pre>
  */
-final class SegmentFormat {
-    static final int ENTRY_BYTES = 12;
-    static final int CHECKSUM_BYTES = Integer.BYTES;
+enum SegmentFormat {
+    /** Of releases before 0.3. Its header ends at {@code keepThrough}, and its checksum follows the directory. */
+    UNDATED(1, 48, Checksums.BYTES, 12),
+    CURRENT(2, 80, 0, 11);
 
-    private static final int FORMAT = 1;
-    private static final int HEADER_BYTES = 48;
-    private static final int MIN_BLOCK_ENTRIES = 64;
+    /** With fewer, a block would not tell a fingerprint's top byte. */
+    static final int MIN_BLOCKS = 256;
+
+    static final int ENTRY_BYTES = 11;
+
+    private static final int MAX_BLOCKS = 1 << 16;
+    private static final int UNDATED_BLOCK_ENTRIES = 64;
+    private static final long TOP_BYTE = -1L << -Byte.SIZE;
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private SegmentFormat() {}
+    private final int number;
+    private final int headerBytes;
+    private final int afterDirectoryBytes;
+    private final int entryBytes;
 
-    static long high(byte[] bytes, int at) {
-        return (long) LONG.get(bytes, at);
-    }
-
-    static int low(byte[] bytes, int at) {
-        return (int) INT.get(bytes, at + Long.BYTES);
+    SegmentFormat(int number, int headerBytes, int afterDirectoryBytes, int entryBytes) {
+        this.number = number;
+        this.headerBytes = headerBytes;
+        this.afterDirectoryBytes = afterDirectoryBytes;
+        this.entryBytes = entryBytes;
     }
 
     static int block(long high, int blocks) {
         return (int) (((high >>> Integer.SIZE) * blocks) >>> Integer.SIZE);
     }
 
-    private static int blocks(int count) {
-        return Math.max(1, Integer.highestOneBit(count / MIN_BLOCK_ENTRIES));
+    /** The two writes share a byte. */
+    static void put(byte[] bytes, int at, long high, int low) {
+        INT.set(bytes, at, low);
+        LONG.set(bytes, at + 3, upper(high, low));
     }
 
-    private static int preambleBytes(int blocks) {
-        return HEADER_BYTES + (blocks + 1) * Integer.BYTES + CHECKSUM_BYTES;
+    private static long upper(long high, int low) {
+        return high << Byte.SIZE | low >>> -Byte.SIZE;
     }
 
-    /** Where each block starts in the file, and then the file's length. */
-    private static int[] positions(int[] entriesBefore) {
-        int[] positions = new int[entriesBefore.length];
-        int preamble = preambleBytes(positions.length - 1);
-        Arrays.setAll(positions, block -> preamble + entriesBefore[block] * ENTRY_BYTES + block * CHECKSUM_BYTES);
-        return positions;
-    }
-
-    /** A counting sort straight into the file's bytes. */
-    static Segment encode(Path folder, Segment.Header header, long[] highs, int[] lows) {
-        int blocks = blocks(header.count());
-        int[] entriesBefore = countEntries(highs, header.count(), blocks);
-        int[] positions = positions(entriesBefore);
-        byte[] image = new byte[positions[blocks]];
-        scatter(highs, lows, header.count(), positions.clone(), image);
-        for (int block = 0; block < blocks; block++) {
-            int end = positions[block + 1] - CHECKSUM_BYTES;
-            INT.set(image, end, checksum(image, positions[block], end) ^ (block + 1));
+    boolean contains(byte[] bytes, int from, int entries, long high, int low) {
+        int wideAt = this == CURRENT ? 3 : 0;
+        int lowAt = this == CURRENT ? 0 : Long.BYTES;
+        long wide = this == CURRENT ? upper(high, low) : high;
+        for (int at = from, end = from + entries * entryBytes; at < end; at += entryBytes) {
+            if ((long) LONG.get(bytes, at + wideAt) == wide && (int) INT.get(bytes, at + lowAt) == low) {
+                return true;
+            }
         }
-        putPreamble(image, header, entriesBefore);
-        return new Segment(folder.resolve(header.fileName()), header, positions, image);
+        return false;
     }
 
-    private static int[] countEntries(long[] highs, int count, int blocks) {
-        int[] entriesBefore = new int[blocks + 1];
-        for (int i = 0; i < count; i++) {
-            entriesBefore[block(highs[i], blocks) + 1]++;
+    /** Appends a block's fingerprints. */
+    void decode(byte[] bytes, int from, int entries, int block, int blocks, Fingerprints into) {
+        long top = (long) block << -Integer.numberOfTrailingZeros(blocks) & TOP_BYTE;
+        for (int at = from, end = from + entries * entryBytes; at < end; at += entryBytes) {
+            if (this == CURRENT) {
+                into.add(top | (long) LONG.get(bytes, at + 3) >>> Byte.SIZE, (int) INT.get(bytes, at));
+            } else {
+                into.add((long) LONG.get(bytes, at), (int) INT.get(bytes, at + Long.BYTES));
+            }
         }
-        for (int block = 0; block < blocks; block++) {
-            entriesBefore[block + 1] += entriesBefore[block];
+    }
+
+    /** Where a block starts in the file. After the last block, that is the file's length. */
+    int position(Segment.Header header, int block, int entriesBefore) {
+        int preamble = headerBytes + (header.blocks() + 1) * Integer.BYTES + afterDirectoryBytes;
+        return preamble + entriesBefore * entryBytes + block * Checksums.BYTES;
+    }
+
+    /** The directory has no checksum of its own: damage there makes a block fail this test, or its checksum. */
+    int blockBytes(Segment.Header header, int entries) throws IOException {
+        if (entries < 0 || entries > header.count()) {
+            throw new IOException("its directory is damaged");
         }
+        return entries * entryBytes + Checksums.BYTES;
+    }
+
+    /** How many entries come before the block, and before the next. */
+    int[] readDirectory(OpenFiles files, Path file, int block) throws IOException {
+        byte[] bytes = files.read(file, headerBytes + (long) block * Integer.BYTES, 2 * Integer.BYTES);
+        return new int[] {(int) INT.get(bytes, 0), (int) INT.get(bytes, Integer.BYTES)};
+    }
+
+    int[] directoryIn(byte[] preamble, Segment.Header header) {
+        int[] entriesBefore = new int[header.blocks() + 1];
+        Arrays.setAll(entriesBefore, block -> (int) INT.get(preamble, headerBytes + block * Integer.BYTES));
         return entriesBefore;
     }
 
-    private static void scatter(long[] highs, int[] lows, int count, int[] next, byte[] image) {
-        for (int i = 0; i < count; i++) {
-            int block = block(highs[i], next.length - 1);
-            int at = next[block];
-            next[block] = at + ENTRY_BYTES;
-            LONG.set(image, at, highs[i]);
-            INT.set(image, at + Long.BYTES, lows[i]);
-        }
+    String fileName(Segment.Key key) {
+        String name = Segment.FILE_PREFIX + (key.afterIndex() + 1) + "-" + key.offset();
+        return this == CURRENT ? name + "-" + Long.toHexString(key.run()) : name;
     }
 
-    private static void putPreamble(byte[] image, Segment.Header header, int[] entriesBefore) {
-        Segment.End end = Objects.requireNonNullElse(header.end(), new Segment.End(-1, 0));
+    /** Completes an image whose blocks hold their entries. */
+    static Segment finish(Path folder, Segment.Header header, int[] entriesBefore, byte[] image) {
+        Segment.End end = Objects.requireNonNullElse(header.end(), new Segment.End(-1, 0, 0));
+        Segment.Key key = header.key();
         ByteBuffer out = ByteBuffer.wrap(image).order(ByteOrder.LITTLE_ENDIAN);
-        out.putInt(FORMAT)
-                .putInt(header.count())
-                .putLong(header.run())
-                .putLong(header.afterIndex())
-                .putLong(header.offset());
-        out.putLong(end.index()).putLong(end.keepThrough());
-        for (int entries : entriesBefore) {
-            out.putInt(entries);
-        }
-        out.putInt(checksum(image, 0, out.position()));
+        out.putInt(CURRENT.number).putInt(header.count());
+        out.putLong(key.run()).putLong(key.afterIndex()).putLong(key.offset());
+        out.putLong(end.index()).putLong(end.keepThrough()).putLong(end.closedAtS());
+        out.putLong(header.times().earliestS())
+                .putLong(header.times().latestS())
+                .putInt(header.blocks());
+        Checksums.seal(image, 0, CURRENT.headerBytes, Checksums.UNNUMBERED);
+        out.position(CURRENT.headerBytes).asIntBuffer().put(entriesBefore);
+        return new Segment(folder.resolve(CURRENT.fileName(key)), header, entriesBefore, image);
     }
 
-    /** Reads and checks all but the blocks. */
+    /** Reads and checks the header. */
     static Segment open(Path file) {
         try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-            ByteBuffer in = readPreamble(input);
-            int count = in.getInt();
-            long run = in.getLong();
-            long afterIndex = in.getLong();
-            long offset = in.getLong();
-            Segment.End end = new Segment.End(in.getLong(), in.getLong());
-            Segment.Header header = new Segment.Header(run, afterIndex, offset, count, end.index() < 0 ? null : end);
-            int[] entriesBefore = new int[blocks(count) + 1];
-            in.asIntBuffer().get(entriesBefore);
-            int[] positions = positions(entriesBefore);
-            if (input.length() != positions[positions.length - 1] || !file.endsWith(header.fileName())) {
+            Segment.Header header = readHeader(input);
+            SegmentFormat format = header.format();
+            if (input.length() != format.position(header, header.blocks(), header.count())
+                    || !file.endsWith(format.fileName(header.key()))) {
                 throw new IOException("its length or name does not match its header");
             }
-            return new Segment(file, header, positions, null);
+            return new Segment(file, header, null, null);
         } catch (IOException e) {
             throw new DamagedFileException(file, e);
         }
     }
 
-    private static ByteBuffer readPreamble(RandomAccessFile input) throws IOException {
+    private static Segment.Header readHeader(RandomAccessFile input) throws IOException {
         byte[] start = new byte[2 * Integer.BYTES];
         input.readFully(start);
-        int format = (int) INT.get(start, 0);
-        if (format != FORMAT) {
-            throw new IOException("it has format " + format + "; this release reads format " + FORMAT);
-        }
-        int count = Math.min(OpenSegment.MAX_ENTRIES, Math.max(0, (int) INT.get(start, Integer.BYTES)));
-        byte[] preamble = Arrays.copyOf(start, preambleBytes(blocks(count)));
-        input.readFully(preamble, start.length, preamble.length - start.length);
-        check(preamble, 0, preamble.length, -1);
-        return ByteBuffer.wrap(preamble).order(ByteOrder.LITTLE_ENDIAN).position(Integer.BYTES);
+        SegmentFormat format = numbered((int) INT.get(start, 0));
+        int count = (int) INT.get(start, Integer.BYTES);
+        int undatedBlocks = Math.min(MAX_BLOCKS, Integer.highestOneBit(Math.max(1, count / UNDATED_BLOCK_ENTRIES)));
+        int rest = format == CURRENT ? 0 : (undatedBlocks + 1) * Integer.BYTES + Checksums.BYTES;
+        byte[] checked = Arrays.copyOf(start, format.headerBytes + rest);
+        input.readFully(checked, start.length, checked.length - start.length);
+        Checksums.check(checked, 0, checked.length, Checksums.UNNUMBERED);
+
+        ByteBuffer in = ByteBuffer.wrap(checked).order(ByteOrder.LITTLE_ENDIAN).position(start.length);
+        Segment.Key key = new Segment.Key(in.getLong(), in.getLong(), in.getLong());
+        Segment.End end = new Segment.End(in.getLong(), in.getLong(), format == CURRENT ? in.getLong() : 0);
+        EventTimes times = format == CURRENT ? new EventTimes(in.getLong(), in.getLong()) : EventTimes.ANY;
+        int blocks = format == CURRENT ? in.getInt() : undatedBlocks;
+        return new Segment.Header(format, key, count, blocks, times, end.index() < 0 ? null : end);
     }
 
-    /** Checks bytes that end in their checksum. The block's number in it keeps a run of zeros from passing. */
-    static void check(byte[] bytes, int from, int until, int block) throws IOException {
-        int end = until - CHECKSUM_BYTES;
-        if ((checksum(bytes, from, end) ^ (block + 1)) != (int) INT.get(bytes, end)) {
-            throw new IOException("a checksum does not match");
+    private static SegmentFormat numbered(int number) throws IOException {
+        for (SegmentFormat format : values()) {
+            if (format.number == number) {
+                return format;
+            }
         }
-    }
-
-    static int checksum(byte[] bytes, int from, int until) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, from, until - from);
-        return (int) crc.getValue();
+        throw new IOException("it has format " + number + "; this release reads up to format " + CURRENT.number);
     }
 }

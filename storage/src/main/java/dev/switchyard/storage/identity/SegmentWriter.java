@@ -1,5 +1,6 @@
 package dev.switchyard.storage.identity;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -9,9 +10,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,10 +22,10 @@ import org.slf4j.LoggerFactory;
 /** Writes and deletes a store's files in the background. What cannot be written stays in memory, up to a limit. */
 final class SegmentWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-    private static final long MAX_UNWRITTEN_ENTRIES = 3_000_000;
+    private static final long MAX_UNWRITTEN_ENTRIES = 6_000_000;
 
     /** One item, so that no file can go before the folder says why: a restart would take the gap for damage. */
-    private record Expired(List<Segment> segments, long throughIndex) {}
+    private record Expired(List<Path> files, Extent note) {}
 
     private final Path folder;
     private final Executor background;
@@ -32,7 +35,9 @@ final class SegmentWriter implements AutoCloseable {
     private final AtomicLong unwrittenEntries = new AtomicLong();
     private final AtomicBoolean scheduled = new AtomicBoolean();
     /** Expired files that wait until the note of their expiry is on the disk. */
-    private final List<Segment> noted = new ArrayList<>();
+    private final List<Path> noted = new ArrayList<>();
+
+    private final AtomicInteger holds = new AtomicInteger();
 
     private boolean deleting;
     private boolean failing;
@@ -58,23 +63,51 @@ final class SegmentWriter implements AutoCloseable {
         }
     }
 
-    void delete(List<Segment> segments, long throughIndex) {
-        segments.forEach(Segment::markForgotten);
-        toDelete.add(new Expired(segments, throughIndex));
+    Path folder() {
+        return folder;
+    }
+
+    /** Records the extent, and then deletes the files. */
+    void delete(List<Path> files, Extent note) {
+        toDelete.add(new Expired(files, note));
         schedule();
+    }
+
+    /** Until {@link #release}, no file is deleted. */
+    void hold() {
+        holds.incrementAndGet();
+    }
+
+    void release() {
+        holds.decrementAndGet();
+        schedule();
+    }
+
+    /** For a file that the caller writes. Once it is closed, the folder may belong to another store, or be going. */
+    synchronized FileOutputStream create(Path file) throws IOException {
+        if (closed) {
+            throw new IOException("the identity store is closed");
+        }
+        return new FileOutputStream(file.toFile());
+    }
+
+    void syncFolder() throws IOException {
+        force(folder);
     }
 
     /** Holds no lock while it waits for the disk, since the store's own thread may need to flush. */
     void sync(List<Segment> segments) {
-        if (segments.isEmpty()) {
+        List<Segment> due = segments.stream().filter(each -> !each.isSynced()).toList();
+        if (due.isEmpty()) {
             return;
         }
         try {
             flush();
-            for (Segment segment : segments) {
+            for (Segment segment : due) {
                 force(segment.file());
             }
             force(folder);
+            due.forEach(Segment::markSynced);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -118,10 +151,10 @@ final class SegmentWriter implements AutoCloseable {
             return; // The folder may belong to another store by now.
         }
         for (Expired expired = toDelete.peek(); expired != null; expired = toDelete.peek()) {
-            new Extent(expired.throughIndex(), 0).write(folder);
-            noted.addAll(toDelete.remove().segments());
+            expired.note().write(folder);
+            noted.addAll(toDelete.remove().files());
         }
-        if (!noted.isEmpty() && !deleting) {
+        if (!noted.isEmpty() && !deleting && holds.get() == 0) {
             deleting = true;
             syncer.execute(this::deleteNoted);
         }
@@ -132,7 +165,7 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     private void deleteNoted() {
-        List<Segment> due;
+        List<Path> due;
         synchronized (this) {
             deleting = false;
             due = List.copyOf(noted);
@@ -146,12 +179,12 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     /** Once it is closed, the next store on this folder deletes them. */
-    private synchronized void deleteFiles(List<Segment> due) throws IOException {
-        if (!closed) {
-            for (Segment segment : due) {
-                Files.deleteIfExists(segment.file());
+    private synchronized void deleteFiles(List<Path> due) throws IOException {
+        if (!closed && holds.get() == 0) {
+            for (Path file : due) {
+                Files.deleteIfExists(file);
             }
-            noted.subList(0, due.size()).clear();
+            noted.removeAll(Set.copyOf(due));
         }
     }
 

@@ -1,64 +1,220 @@
 package dev.switchyard.storage.identity;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import static org.agrona.UnsafeAccess.UNSAFE;
 
-/** The tags of some whole slices, in a table of fixed size. A tag's stamp names its segment. */
+import dev.switchyard.core.partition.Fingerprints;
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An 18-bit tag for each fingerprint of a volume, in cache lines outside the heap. It never leaves one out, and names a
+ * wrong one for about one look-up in eight thousand. A tag that finds its line full goes on to another, and leaves a
+ * trace so that look-ups follow it.
+ *
+ * <p>Beside each tag is a stamp, which names its segment. Only a match needs it, so stamps leave memory once they are in
+ * a {@link TagFile}.
+ *
+ * <pre>
+ * line  16 bits of each tag:28x2 (0 if the slot is free)  the other 2 bits of each:7  traces:1
+ * side  stamps:28  the number of tags:4
+ * </pre>
+ */
 final class TagTable implements AutoCloseable {
-    /** Of a bucket's 15 slots. A look-up reads 1.3 cache lines at 12, and about 2 at 14. */
-    private static final int MAX_PER_BUCKET = 14;
+    static final int SLOTS = 28;
+    static final int LINE_BYTES = 64;
+    static final int SIDE_BYTES = 32;
+    static final int STAMPS = 256;
 
-    private record Held(long sequence, int entries) {}
+    /** A look-up then reads about 1.25 lines. */
+    private static final int TAGS_PER_LINE = 26;
 
-    private final Buckets buckets;
-    private final Deque<Held> held = new ArrayDeque<>();
-    private long entries;
+    private static final int LONGEST_STEP = 256;
+    private static final int LAST_WORD = 2 * SLOTS;
+    private static final int TRACES = LINE_BYTES - 1;
+    private static final long LANES = 0x0001_0001_0001_0001L;
+    private static final int BATCH = 256;
 
-    TagTable(long capacity, long firstSequence) {
-        buckets = new Buckets(capacity / MAX_PER_BUCKET + 1, firstSequence);
+    private final int lines;
+    private final Memory tags;
+    private @Nullable Memory sides;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
+    private int touched;
+
+    private record Memory(long allocation, long start) {
+        static Memory of(long bytes, boolean zeroed) {
+            long allocation = UNSAFE.allocateMemory(bytes + LINE_BYTES);
+            Memory memory = new Memory(allocation, (allocation + LINE_BYTES - 1) & -LINE_BYTES);
+            for (long at = 0; zeroed && at < bytes; at += 1 << 20) {
+                UNSAFE.setMemory(memory.start + at, Math.min(1 << 20, bytes - at), (byte) 0); // Lets safepoints in.
+            }
+            return memory;
+        }
     }
 
-    Buckets buckets() {
-        return buckets;
+    private TagTable(int lines, boolean empty) {
+        this.lines = lines;
+        tags = Memory.of((long) lines * LINE_BYTES, empty);
+        sides = empty ? Memory.of((long) lines * SIDE_BYTES, true) : null;
     }
 
-    long capacity() {
-        return buckets.count() * MAX_PER_BUCKET;
+    /** Its number of lines is prime, so that steps of any length reach every line. */
+    static TagTable withRoomFor(long entries) {
+        long least = Math.max(LONGEST_STEP, entries / TAGS_PER_LINE);
+        return new TagTable(BigInteger.valueOf(least).nextProbablePrime().intValueExact(), true);
     }
 
-    long entries() {
-        return entries;
+    /** The caller must fill every line. */
+    static TagTable toLoad(int lines) {
+        return new TagTable(lines, false);
     }
 
-    /** Stamps never wrap, so each table retires in the end. */
-    boolean canTake(Slice slice, long sequence) {
-        return buckets.stamp(sequence) <= Buckets.MAX_STAMP && entries + slice.size() <= capacity();
+    int lines() {
+        return lines;
     }
 
-    /** Whether half its stamps have gone on segments before this one. */
-    boolean isWorn(long firstSequence) {
-        return buckets.stamp(firstSequence) > Buckets.MAX_STAMP / 2;
+    static long capacity(int lines) {
+        return (long) lines * TAGS_PER_LINE;
     }
 
     long memoryBytes() {
-        return buckets.count() * Buckets.BYTES;
+        return (long) lines * (LINE_BYTES + (sides == null ? 0 : SIDE_BYTES));
     }
 
-    void add(Slice slice, long sequence, Lines batch) {
-        buckets.insert(slice, sequence, batch);
-        held.add(new Held(sequence, slice.size()));
-        entries += slice.size();
+    boolean hasStamps() {
+        return sides != null;
     }
 
-    void forgetBefore(long sequence) {
-        while (!held.isEmpty() && held.peek().sequence() < sequence) {
-            buckets.forgetThrough(held.peek().sequence());
-            entries -= held.remove().entries();
+    long address(int line) {
+        return tags.start + (long) line * LINE_BYTES;
+    }
+
+    long sideAddress(int line) {
+        if (sides == null) {
+            throw new IllegalStateException("the stamps have left memory");
+        }
+        return sides.start + (long) line * SIDE_BYTES;
+    }
+
+    int stamp(int line, int slot) {
+        return Byte.toUnsignedInt(UNSAFE.getByte(sideAddress(line) + slot));
+    }
+
+    /** The top bits choose the line, as they choose a block, so a segment goes in from left to right. */
+    static int home(long high, int lines) {
+        return SegmentFormat.block(high, lines);
+    }
+
+    static int next(int line, long high, int lines) {
+        int next = line + 1 + ((int) (high >>> 21) & (LONGEST_STEP - 1));
+        return next < lines ? next : next - lines;
+    }
+
+    private static int tag(long high) {
+        return Math.max(1, (char) high);
+    }
+
+    private static int restOfTag(long high) {
+        return (int) high >>> Character.SIZE & 3;
+    }
+
+    private static int traceBit(long high) {
+        return (int) high >>> 18 & 7;
+    }
+
+    /** The caller must stay within its capacity. Nearly all the cost is cache misses, so a batch first loads its lines. */
+    void insert(Fingerprints identities, int from, int length, int stamp) {
+        long side = sideAddress(0);
+        long[] highs = new long[Math.min(BATCH, length)];
+        int[] places = new int[highs.length];
+        int pending = 0;
+        for (int i = from, until = from + length; i < until || pending > 0; ) {
+            for (; i < until && pending < highs.length; i++) {
+                highs[pending] = identities.high(i);
+                places[pending++] = home(identities.high(i), lines);
+            }
+            int sum = 0;
+            for (int k = 0; k < pending; k++) {
+                sum += UNSAFE.getByte(address(places[k])) + UNSAFE.getByte(side + (long) places[k] * SIDE_BYTES);
+            }
+            touched = sum;
+            pending = place(highs, places, pending, stamp);
+        }
+    }
+
+    /** Returns how many found no room, and moves them to the front of the batch, each with its next line. */
+    private int place(long[] highs, int[] places, int pending, int stamp) {
+        long firstSide = sideAddress(0);
+        int left = 0;
+        for (int k = 0; k < pending; k++) {
+            long high = highs[k];
+            long line = address(places[k]);
+            long side = firstSide + (long) places[k] * SIDE_BYTES;
+            int slot = UNSAFE.getByte(side + SLOTS);
+            long last = UNSAFE.getLong(line + LAST_WORD);
+            if (slot < SLOTS) {
+                UNSAFE.putChar(line + 2L * slot, (char) tag(high));
+                UNSAFE.putLong(line + LAST_WORD, last | (long) restOfTag(high) << (2 * slot));
+                UNSAFE.putByte(side + slot, (byte) stamp);
+                UNSAFE.putByte(side + SLOTS, (byte) (slot + 1));
+            } else {
+                UNSAFE.putLong(line + LAST_WORD, last | 1L << (2 * SLOTS + traceBit(high)));
+                places[left] = next(places[k], high, lines);
+                highs[left++] = high;
+            }
+        }
+        return left;
+    }
+
+    /** A quick test, of 16 bits, before {@link #matches}. */
+    static boolean mayHold(long line, long high) {
+        long wanted = tag(high) * LANES;
+        long zeros = zeroLanes(UNSAFE.getLong(line) ^ wanted)
+                | zeroLanes(UNSAFE.getLong(line + 8) ^ wanted)
+                | zeroLanes(UNSAFE.getLong(line + 16) ^ wanted)
+                | zeroLanes(UNSAFE.getLong(line + 24) ^ wanted)
+                | zeroLanes(UNSAFE.getLong(line + 32) ^ wanted)
+                | zeroLanes(UNSAFE.getLong(line + 40) ^ wanted)
+                | zeroLanes(UNSAFE.getLong(line + 48) ^ wanted);
+        return (zeros & (LANES << 15)) != 0;
+    }
+
+    /** Sets the top bit of some 16-bit lane if any lane is zero. */
+    private static long zeroLanes(long word) {
+        return (word - LANES) & ~word;
+    }
+
+    /**
+     * A bit for each slot of the line that has the fingerprint's tag.
+     *
+     * @param array null if the line is outside the heap
+     */
+    static int matches(byte @Nullable [] array, long line, long high) {
+        long rests = UNSAFE.getLong(array, line + LAST_WORD);
+        int slots = 0;
+        for (int slot = 0; slot < SLOTS; slot++) {
+            if (UNSAFE.getChar(array, line + 2L * slot) == tag(high) && (rests >>> (2 * slot) & 3) == restOfTag(high)) {
+                slots |= 1 << slot;
+            }
+        }
+        return slots;
+    }
+
+    /** 1 if the fingerprint may have been passed on from the line, and otherwise 0. */
+    static int hasTrace(byte @Nullable [] array, long line, long high) {
+        return UNSAFE.getByte(array, line + TRACES) >>> traceBit(high) & 1;
+    }
+
+    void dropStamps() {
+        if (sides != null) {
+            UNSAFE.freeMemory(sides.allocation);
+            sides = null;
         }
     }
 
     @Override
     public void close() {
-        buckets.close();
+        dropStamps();
+        UNSAFE.freeMemory(tags.allocation);
     }
 }

@@ -12,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,10 +55,10 @@ class DiskIdentityStoreTest {
                 }
                 long last;
                 try (DiskIdentityStore store =
-                        DiskIdentityStore.open(root.resolve("cache"), null, -1, background, background)) {
+                        DiskIdentityStore.open(root.resolve("cache"), null, -1, host(background))) {
                     last = fill(store, 1, 1, 99);
                     for (long served = 101L * (round + 1); served < 101L * (round + 1) + 90; served++) {
-                        store.forget(served);
+                        store.forget(served, served);
                     }
                 }
                 try (DiskIdentityStore store = open(null, -1)) {
@@ -73,7 +74,7 @@ class DiskIdentityStoreTest {
     void theNoteOfWhatHasExpiredIsSyncedOrAPowerCutWouldLeaveAGap() throws IOException {
         try (DiskIdentityStore store = open(null, -1)) {
             assertThat(syncedDuring(() -> fill(store, 3, 10, 5))).isEmpty();
-            assertThat(syncedDuring(() -> store.forget(100)))
+            assertThat(syncedDuring(() -> store.forget(100, 100)))
                     .containsExactly(root.resolve("cache").resolve(Extent.FILE_NAME));
         }
     }
@@ -81,7 +82,9 @@ class DiskIdentityStoreTest {
     @Test
     void aSyncWritesAndForcesEachClosedFileOnce() throws IOException {
         Path cache = root.resolve("cache");
-        try (DiskIdentityStore store = DiskIdentityStore.open(cache, null, -1, never -> {}, Runnable::run)) {
+        var host = new DiskIdentityStore.Host(
+                Model.SETTINGS, () -> Model.LATENESS_ONLY, () -> 0, never -> {}, Runnable::run, damage -> {});
+        try (DiskIdentityStore store = DiskIdentityStore.open(cache, null, -1, host)) {
             long first = fill(store, 2, 10, 100);
             long last = fill(store, 1, 10, 100);
             List<Path> early = syncedDuring(() -> store.sync(first).join());
@@ -110,15 +113,51 @@ class DiskIdentityStoreTest {
     @Test
     void damageFoundByALookUpIsThrownAndThenRebuiltFromTheLog() throws IOException {
         try (DiskIdentityStore store = open(null, -1)) {
-            long index = fill(store, 3, 50, 10);
-            flipLastEntry(root.resolve("cache"));
-            assertThatThrownBy(() -> model.check(store)).hasMessageContaining("checksum");
-            assertThat(store.verify(index)).isCompletedExceptionally();
+            long index = fill(store, 3, 5000, 10);
+            damageSecondFile(root.resolve("cache"));
+            try (IdentitySnapshot files = store.snapshot(index)) {
+                assertThatThrownBy(files::verify).hasMessageContaining("checksum");
+            }
+            assertThatThrownBy(() -> Model.count(store, model.log.get(1).ids(), 0))
+                    .hasMessageContaining("checksum")
+                    .isInstanceOfSatisfying(DamagedFileException.class, store::discard);
         }
-        assertThatThrownBy(() -> open(null, -1)).isInstanceOf(IOException.class).hasMessageContaining("checksum");
         try (DiskIdentityStore store = open(null, -1)) {
             model.replay(-1, store);
             model.check(store);
+        }
+    }
+
+    @Test
+    void aDamagedOrIncompleteSnapshotIsRefused() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        long index;
+        try (DiskIdentityStore store = open(null, -1)) {
+            index = fill(store, 3, 50, 10);
+            try (IdentitySnapshot files = store.snapshot(index)) {
+                files.writeTo(snapshot);
+            }
+        }
+        Path damaged = damageSecondFile(snapshot);
+        assertThatThrownBy(() -> open(snapshot, index))
+                .hasMessageContaining(damaged.getFileName().toString())
+                .hasMessageContaining("checksum");
+        Files.delete(damaged);
+        assertThatThrownBy(() -> open(snapshot, index))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("missing");
+    }
+
+    @Test
+    void noFileIsDeletedWhileASnapshotIsBeingLinked() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (DiskIdentityStore store = open(null, -1)) {
+            try (IdentitySnapshot files = store.snapshot(fill(store, 3, 50, 5))) {
+                fill(store, 10, 0, 5);
+                files.writeTo(snapshot);
+            }
+            assertThat(Folders.list(snapshot, Segment.FILE_PREFIX)).hasSize(3);
+            assertThat(Folders.list(root.resolve("cache"), Segment.FILE_PREFIX)).isEmpty();
         }
     }
 
@@ -127,8 +166,7 @@ class DiskIdentityStoreTest {
         try (DiskIdentityStore store = open(null, -1)) {
             fill(store, 30, 100, 20);
         }
-        try (DiskIdentityStore store =
-                DiskIdentityStore.open(root.resolve("cache"), null, -1, Runnable::run, Runnable::run)) {
+        try (DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, host(Runnable::run))) {
             fill(store, 5, 100, 20);
             assertThat(store.isLoaded()).isFalse();
             assertThatThrownBy(() -> model.check(store)).hasMessageContaining("not loaded");
@@ -147,7 +185,7 @@ class DiskIdentityStoreTest {
             last = fill(store, 3, 50, 10);
         }
         Files.setLastModifiedTime(
-                flipLastEntry(root.resolve("cache")), FileTime.fromMillis(System.currentTimeMillis()));
+                damageSecondFile(root.resolve("cache")), FileTime.fromMillis(System.currentTimeMillis()));
         try (DiskIdentityStore store = open(null, -1)) {
             assertThat(store.covers(last)).isFalse();
             model.replay(-1, store);
@@ -161,13 +199,13 @@ class DiskIdentityStoreTest {
             fill(store, 3, 50, 10);
         }
         assertThat(closeWhileItLoads().isLoaded()).isFalse();
-        Path damaged = flipLastEntry(root.resolve("cache"));
-        assertThatThrownBy(this::closeWhileItLoads).hasMessageContaining("checksum");
+        Path damaged = damageSecondFile(root.resolve("cache"));
+        assertThat(closeWhileItLoads().isLoaded()).isFalse();
         assertThat(damaged).exists();
     }
 
     private DiskIdentityStore closeWhileItLoads() throws IOException {
-        DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, Runnable::run, Runnable::run);
+        DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, host(Runnable::run));
         AtomicInteger steps = new AtomicInteger();
         store.load(step -> {
             if (steps.incrementAndGet() == 2) {
@@ -176,25 +214,6 @@ class DiskIdentityStoreTest {
             step.run();
         });
         return store;
-    }
-
-    @Test
-    void aDamagedOrIncompleteSnapshotIsRefused() throws IOException {
-        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
-        long index;
-        try (DiskIdentityStore store = open(null, -1)) {
-            index = fill(store, 3, 50, 10);
-            store.snapshotTo(snapshot, index);
-        }
-        Path damaged = flipLastEntry(snapshot);
-        assertThatThrownBy(() -> open(snapshot, index))
-                .isInstanceOf(IOException.class)
-                .hasMessageStartingWith(damaged.toString())
-                .hasMessageContaining("checksum");
-        Files.delete(damaged);
-        assertThatThrownBy(() -> open(snapshot, index))
-                .isInstanceOf(IOException.class)
-                .hasMessageContaining("missing");
     }
 
     @Test
@@ -217,7 +236,7 @@ class DiskIdentityStoreTest {
     void aDiskThatKeepsRefusingStopsTheStoreInsteadOfFillingMemory() throws IOException {
         try (DiskIdentityStore store = open(null, -1)) {
             Folders.delete(root.resolve("cache"));
-            assertThatThrownBy(() -> load(store, 0, 100, 50_000, 100)).hasMessageContaining("cannot write identities");
+            assertThatThrownBy(() -> load(store, 0, 200, 50_000, 200)).hasMessageContaining("cannot write identities");
         }
     }
 
@@ -230,37 +249,12 @@ class DiskIdentityStoreTest {
     }
 
     @Test
-    void segmentsPastTheLastStampGoToANewTable() {
-        SplittableRandom random = new SplittableRandom(5);
-        LiveSegments live = new LiveSegments();
-        try (TagIndex index = new TagIndex(live, Runnable::run);
-                Candidates candidates = new Candidates(live)) {
-            for (int generation = 0; generation < 2 * Buckets.MAX_STAMP + 100; generation++) {
-                long high = random.nextLong();
-                Segment.Header header =
-                        new Segment.Header(0, generation, 0, 1, new Segment.End(generation, generation + 20));
-                live.add(SegmentFormat.encode(root, header, new long[] {high}, new int[] {7}));
-                live.removeExpired(generation);
-                index.update();
-                Fingerprints asked = Model.fingerprints(List.of(new Model.Id(high, 7)));
-                boolean[] found = new boolean[1];
-                index.find(asked, candidates);
-                candidates.confirm(asked, found);
-                assertThat(found).containsExactly(true);
-            }
-        }
-    }
-
-    @Test
-    void memoryIsUnderSixBytesAnIdentityAtASteadySizeAndIsGivenBack() throws IOException {
+    void memoryIsUnderItsShareOfElevenBytesAnIdentityAtASteadySizeAndIsGivenBack() throws IOException {
         try (DiskIdentityStore store = open(null, -1)) {
             assertThat(store.memoryBytes()).isLessThan(4096);
-            load(store, 0, 160, 10_000, 80);
-            for (int generation = 160; generation < 240; generation++) {
-                load(store, generation, 1, 10_000, 80);
-                assertThat(store.memoryBytes()).isLessThan(6 * store.size());
-            }
-            load(store, 240, 90, 0, 80);
+            load(store, 0, 100, 100_000, 80);
+            assertThat(meanBytesEach(store, 100, 40, 100_000, 80)).isLessThan(11.0 / 3);
+            load(store, 140, 90, 0, 80);
             assertThat(store.size()).isZero();
             assertThat(store.memoryBytes()).isLessThan(64 << 10);
             assertThat(Folders.list(root.resolve("cache"), Segment.FILE_PREFIX)).isEmpty();
@@ -268,16 +262,25 @@ class DiskIdentityStoreTest {
     }
 
     @Test
-    void memoryIsUnderSixBytesAnIdentityWhileTheStoreGrowsAndAfterTheLoadHalves() throws IOException {
+    void memoryIsUnderItsShareOfElevenBytesAnIdentityWhileTheStoreGrowsAndFollowsALoadThatHalves() throws IOException {
         try (DiskIdentityStore store = open(null, -1)) {
-            load(store, 0, 20, 100_000, 60);
-            for (int generation = 20; generation < 60; generation++) {
-                load(store, generation, 1, 100_000, 60);
-                assertThat(store.memoryBytes()).isLessThan(6 * store.size());
-            }
-            load(store, 60, 120, 50_000, 60);
-            assertThat(store.memoryBytes()).isLessThan(6 * store.size());
+            load(store, 0, 40, 100_000, 100);
+            assertThat(meanBytesEach(store, 40, 60, 100_000, 100)).isLessThan(11.0 / 3);
+            load(store, 100, 160, 50_000, 100);
+            assertThat(meanBytesEach(store, 260, 40, 50_000, 100)).isLessThan(4);
         }
+    }
+
+    /** No moment may take six. */
+    private static double meanBytesEach(
+            DiskIdentityStore store, int first, int generations, int identities, long horizon) {
+        double sum = 0;
+        for (int generation = first; generation < first + generations; generation++) {
+            load(store, generation, 1, identities, horizon);
+            assertThat(store.memoryBytes()).isLessThan(6 * store.size());
+            sum += (double) store.memoryBytes() / store.size();
+        }
+        return sum / generations;
     }
 
     @Test
@@ -286,16 +289,16 @@ class DiskIdentityStoreTest {
         Fingerprints all = Model.fingerprints(ids);
         try (DiskIdentityStore store = open(null, -1)) {
             assertThat(claim(store, all)).isZero();
-            store.add(Model.fingerprints(ids.subList(0, 70_000)));
-            store.closeGeneration(0, 5);
+            store.add(Model.fingerprints(ids.subList(0, 70_000)), 0, 0);
+            store.closeGeneration(0, 5, 0);
             assertThat(claim(store, all)).isEqualTo(100_000);
             store.dropClaims();
             assertThat(claim(store, all)).isEqualTo(70_000);
 
             // Another leader's batch, in place of the claims.
-            store.add(Model.fingerprints(ids.subList(99_000, 100_000)));
+            store.add(Model.fingerprints(ids.subList(99_000, 100_000)), 0, 0);
             assertThat(claim(store, all)).isEqualTo(71_000);
-            store.closeGeneration(1, 5);
+            store.closeGeneration(1, 5, 0);
         }
         try (DiskIdentityStore store = open(null, -1)) {
             assertThat(claim(store, all)).isEqualTo(71_000);
@@ -308,14 +311,17 @@ class DiskIdentityStoreTest {
     private static long claim(DiskIdentityStore store, Fingerprints identities) {
         boolean[] wanted = new boolean[identities.size()];
         Arrays.fill(wanted, true);
-        boolean[] found = new boolean[wanted.length];
-        store.findOrClaim(identities, wanted, found);
-        return IntStream.range(0, found.length).filter(i -> found[i]).count();
+        boolean[] found = Model.find(store, identities, 0);
+        store.claim(identities, wanted, found);
+        return Model.count(found);
+    }
+
+    private static DiskIdentityStore.Host host(Executor background) {
+        return Model.host(() -> Model.LATENESS_ONLY, background);
     }
 
     private DiskIdentityStore open(@Nullable Path snapshot, long index) throws IOException {
-        DiskIdentityStore store =
-                DiskIdentityStore.open(root.resolve("cache"), snapshot, index, Runnable::run, Runnable::run);
+        DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), snapshot, index, host(Runnable::run));
         store.load(Runnable::run);
         return store;
     }
@@ -335,17 +341,20 @@ class DiskIdentityStoreTest {
                 Fingerprints batch = new Fingerprints();
                 IntStream.range(0, 2000).forEach(i -> batch.add(random.nextLong(), random.nextLong()));
                 assertThat(claim(store, batch)).isZero();
-                store.add(batch);
+                store.add(batch, 0, 0);
             }
-            store.closeGeneration(generation, generation + horizon);
-            store.forget(generation);
+            store.closeGeneration(generation, generation + horizon, generation);
+            store.forget(generation, generation);
         }
     }
 
-    private static Path flipLastEntry(Path folder) throws IOException {
-        Path file = Folders.list(folder, Segment.FILE_PREFIX).get(1);
+    private static Path damageSecondFile(Path folder) throws IOException {
+        return flipLastEntry(Folders.list(folder, Segment.FILE_PREFIX).get(1));
+    }
+
+    static Path flipLastEntry(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        bytes[bytes.length - SegmentFormat.CHECKSUM_BYTES - 1] ^= 1;
+        bytes[bytes.length - Checksums.BYTES - 1] ^= 1;
         return Files.setLastModifiedTime(Files.write(file, bytes), FileTime.fromMillis(0));
     }
 }

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +24,7 @@ class IdentityModelTest {
     private final Queue<Runnable> background = new ArrayDeque<>();
     private @Nullable Path snapshot;
     private long snapshotIndex = -1;
+    private final Allowance[] allowances = {Allowance.UNLIMITED, Model.ALL_ON_DISK};
 
     /** Two replicas share snapshots, so that one also starts from files that the other cut differently. */
     @ParameterizedTest
@@ -33,7 +33,7 @@ class IdentityModelTest {
         SplittableRandom random = new SplittableRandom(seed);
         Model model = new Model(seed);
         DiskIdentityStore[] replicas = {open(0), open(1)};
-        for (int step = 0; step < 250; step++) {
+        for (int step = 0; step < 400; step++) {
             int size = random.nextInt(60) == 0 ? 70_000 : random.nextInt(3) * random.nextInt(300);
             Model.Entry entry =
                     model.append(random.nextInt(3) == 0 ? 0 : size, random.nextBoolean(), 10 + random.nextInt(9));
@@ -46,9 +46,9 @@ class IdentityModelTest {
                     replicas[replica].close();
                     damageCache(replica, random);
                     replicas[replica] = restart(replica, model);
-                    model.check(replicas[replica]);
                 }
                 case 6 -> model.check(replicas[replica]);
+                case 7 -> allowances[replica] = anyAllowance(entry.served(), random);
                 default -> {}
             }
         }
@@ -58,21 +58,33 @@ class IdentityModelTest {
         }
     }
 
-    private DiskIdentityStore open(int replica) throws IOException {
-        return DiskIdentityStore.open(
-                root.resolve("replica" + replica), snapshot, snapshotIndex, background::add, background::add);
+    private static Allowance anyAllowance(long nowS, SplittableRandom random) {
+        return new Allowance(random.nextInt(300), nowS - random.nextInt(60), nowS - random.nextInt(300));
     }
 
-    /** As a node does: it replays, then loads, and starts again if that finds damage. */
+    private DiskIdentityStore open(int replica) throws IOException {
+        return DiskIdentityStore.open(
+                root.resolve("replica" + replica),
+                snapshot,
+                snapshotIndex,
+                Model.host(() -> allowances[replica], background::add));
+    }
+
+    /** As a node does: it replays, loads and checks, and starts again if that finds damage. */
     private DiskIdentityStore restart(int replica, Model model) throws IOException {
         for (int damaged = 0; ; damaged++) {
             DiskIdentityStore store = open(replica);
             model.replay(snapshotIndex, store);
             try {
                 store.load(Runnable::run);
+                try (IdentitySnapshot files = store.snapshot(model.lastClosed())) {
+                    files.verify();
+                }
+                model.check(store);
                 return store;
-            } catch (IOException e) {
+            } catch (DamagedFileException e) {
                 assertThat(damaged).as("each damaged file is met once").isLessThan(2);
+                store.discard(e);
                 store.close();
             }
         }
@@ -91,10 +103,10 @@ class IdentityModelTest {
         if (!points.isEmpty()) {
             snapshotIndex = points.get(random.nextInt(points.size())).index();
             snapshot = Files.createDirectory(root.resolve("snapshot" + snapshotIndex));
-            store.snapshotTo(snapshot, snapshotIndex);
-            CompletableFuture<Void> checked = store.verify(snapshotIndex);
-            runBackground();
-            assertThat(checked).isCompleted();
+            try (IdentitySnapshot files = store.snapshot(snapshotIndex)) {
+                files.verify();
+                files.writeTo(snapshot);
+            }
         }
     }
 
@@ -109,7 +121,8 @@ class IdentityModelTest {
                 continue;
             }
             int at = random.nextInt(bytes.length);
-            switch (random.nextInt(4)) {
+            // A table on disk is checked only where it is read, which no restart here would be sure to do.
+            switch (file.getFileName().toString().startsWith(TagFile.FILE_PREFIX) ? 0 : random.nextInt(4)) {
                 case 0 -> bytes = Arrays.copyOf(bytes, at);
                 case 1 -> bytes[at] ^= (byte) (1 << random.nextInt(8));
                 case 2 -> Arrays.fill(bytes, at, bytes.length, (byte) 0);

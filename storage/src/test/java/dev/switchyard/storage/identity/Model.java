@@ -3,21 +3,34 @@ package dev.switchyard.storage.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.partition.IdentityLookup;
 import dev.switchyard.core.partition.IdentityStore;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** A partition's log, and what a store that replays it must and must not remember. */
+/** A partition's log, and what a store that replays it must and must not answer. Log time is the count of generations. */
 final class Model {
+    static final Settings SETTINGS = Settings.of(List.of(60L), 5, 7000, 2, 1);
+    static final Allowance LATENESS_ONLY = new Allowance(0, Long.MIN_VALUE, Long.MIN_VALUE);
+    static final Allowance ALL_ON_DISK = new Allowance(Allowance.FOR_EVER_S, Long.MAX_VALUE, Long.MIN_VALUE);
+
+    private static final long OTHER_TIME_S = 1_000_000;
+
     record Id(long high, long low) {}
 
-    record Entry(long index, List<Id> ids, boolean closes, long served, long keepThrough) {}
+    /** Its events all have the same time. */
+    record Entry(long index, List<Id> ids, long timeS, long loggedAtS, boolean closes, long keepThrough) {
+        long served() {
+            return loggedAtS + (closes ? 1 : 0);
+        }
+    }
 
     final List<Entry> log = new ArrayList<>();
     private final SplittableRandom random;
@@ -27,67 +40,98 @@ final class Model {
         random = new SplittableRandom(seed);
     }
 
+    static DiskIdentityStore.Host host(Supplier<Allowance> allowance, Executor background) {
+        return new DiskIdentityStore.Host(SETTINGS, allowance, () -> Long.MIN_VALUE, background, background, damage -> {
+            throw damage;
+        });
+    }
+
     Entry append(int identities, boolean closes, long horizon) {
         List<Id> ids = Stream.generate(() -> new Id(random.nextLong(), random.nextLong()))
                 .limit(identities)
                 .toList();
-        served += closes ? 1 : 0;
         long index = log.isEmpty() ? 0 : log.get(log.size() - 1).index() + 1 + random.nextInt(2);
-        log.add(new Entry(index, ids, closes, served, served + horizon));
+        long timeS = served - random.nextInt(random.nextInt(10) == 0 ? 100 : 3);
+        log.add(new Entry(index, ids, timeS, served, closes, served + 1 + horizon));
+        served += closes ? 1 : 0;
         return log.get(log.size() - 1);
     }
 
     static void apply(Entry entry, IdentityStore store) {
         if (!store.covers(entry.index())) {
-            store.add(fingerprints(entry.ids()), 0, 0);
+            store.add(fingerprints(entry.ids()), entry.timeS(), entry.timeS());
         }
         if (entry.closes()) {
-            store.closeGeneration(entry.index(), entry.keepThrough());
-            store.forget(entry.served());
+            store.closeGeneration(entry.index(), entry.keepThrough(), entry.served());
+            store.forget(entry.served(), entry.served());
         }
+    }
+
+    long lastClosed() {
+        return log.stream().filter(Entry::closes).mapToLong(Entry::index).max().orElse(-1);
     }
 
     void replay(long afterIndex, IdentityStore store) {
         log.stream().filter(entry -> entry.index() > afterIndex).forEach(entry -> apply(entry, store));
     }
 
-    /** Everything after the oldest generations that have all expired. */
-    Set<Id> remembered() {
-        int first = 0;
-        boolean hasIds = false;
-        for (int i = 0; i < log.size(); i++) {
-            hasIds |= !log.get(i).ids().isEmpty();
-            if (log.get(i).closes()) {
-                if (hasIds && log.get(i).keepThrough() >= served) {
-                    break;
-                }
-                first = i + 1;
-                hasIds = false;
+    /** Asks for a sample of every entry's identities, with their times and with others, and for near misses. */
+    void check(DiskIdentityStore store) {
+        long keepThrough = Long.MAX_VALUE;
+        for (int i = log.size() - 1; i >= 0; i--) {
+            Entry entry = log.get(i);
+            keepThrough = entry.closes() ? entry.keepThrough() : keepThrough;
+            List<Id> asked = sample(entry.ids());
+            if (keepThrough >= served || entry.loggedAtS() >= store.holdings().rememberedSinceS()) {
+                assertThat(count(store, asked, OTHER_TIME_S)).as("in memory").isEqualTo(asked.size());
             }
+            if (entry.timeS() > store.forgottenThroughS()) {
+                assertThat(count(store, asked, entry.timeS())).as("by time").isEqualTo(asked.size());
+            }
+            List<Id> near = asked.stream()
+                    .map(id -> random.nextBoolean() ? new Id(id.high ^ 1L << 31, id.low) : new Id(id.high, id.low ^ 1))
+                    .toList();
+            assertThat(count(store, near, entry.timeS())).as("never sent").isZero();
         }
-        return log.stream().skip(first).flatMap(entry -> entry.ids().stream()).collect(Collectors.toSet());
     }
 
-    /** Asks for a sample of every entry's identities, and for near misses that share their tags. */
-    void check(DiskIdentityStore store) {
-        Set<Id> remembered = remembered();
-        List<Id> asked = new ArrayList<>();
-        for (Entry entry : log) {
-            for (int i = 0;
-                    i < entry.ids().size();
-                    i += 1 + random.nextInt(1 + entry.ids().size() / 20)) {
-                Id id = entry.ids().get(i);
-                asked.add(id);
-                asked.add(random.nextBoolean() ? new Id(id.high() ^ 1, id.low()) : new Id(id.high(), id.low() ^ 1));
-            }
+    private List<Id> sample(List<Id> ids) {
+        List<Id> sample = new ArrayList<>();
+        for (int i = 0; i < ids.size(); i += 1 + random.nextInt(1 + ids.size() / 6)) {
+            sample.add(ids.get(i));
         }
+        return sample;
+    }
+
+    /** How many are found, as a leader asks. */
+    static int count(IdentityLookup store, List<Id> ids, long timeS) {
+        return count(find(store, fingerprints(ids), timeS));
+    }
+
+    static boolean[] find(IdentityLookup store, Fingerprints asked, long timeS) {
         boolean[] found = new boolean[asked.size()];
-        Arrays.fill(found, random.nextBoolean());
-        store.findOrClaim(fingerprints(asked), new boolean[found.length], found);
-        assertThat(IntStream.range(0, found.length).filter(i -> found[i] != remembered.contains(asked.get(i))))
-                .as("wrong answers")
-                .isEmpty();
-        assertThat(store.size()).isEqualTo(remembered.size());
+        Arrays.fill(found, true);
+        long[] timesNanos = times(asked.size(), timeS);
+        for (var search = store.find(asked, timesNanos, found, null);
+                search != null;
+                search = store.find(asked, timesNanos, found, search)) {
+            search.run();
+        }
+        return found;
+    }
+
+    static long[] times(int count, long timeS) {
+        long[] timesNanos = new long[count];
+        Arrays.fill(timesNanos, timeS * EventFormat.NANOS_PER_SECOND);
+        return timesNanos;
+    }
+
+    static int count(boolean[] found) {
+        int count = 0;
+        for (boolean each : found) {
+            count += each ? 1 : 0;
+        }
+        return count;
     }
 
     static Fingerprints fingerprints(List<Id> ids) {

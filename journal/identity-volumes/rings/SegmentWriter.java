@@ -1,0 +1,163 @@
+package dev.switchyard.storage.identity;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes and deletes a store's files in the background. What cannot be written stays in memory, up to a limit. */
+final class SegmentWriter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
+    private static final long MAX_UNWRITTEN_ENTRIES = 3_000_000;
+
+    /** One item, so that no file can go before the folder says why: a restart would take the gap for damage. */
+    private record Expired(List<Segment> segments, long throughIndex) {}
+
+    private final Path folder;
+    private final Executor background;
+    private final Executor syncer;
+    private final Queue<Segment> toWrite = new ConcurrentLinkedQueue<>();
+    private final Queue<Expired> toDelete = new ConcurrentLinkedQueue<>();
+    private final AtomicLong unwrittenEntries = new AtomicLong();
+    private final AtomicBoolean scheduled = new AtomicBoolean();
+    /** Expired files that wait until the note of their expiry is on the disk. */
+    private final List<Segment> noted = new ArrayList<>();
+
+    private boolean deleting;
+    private boolean failing;
+    private boolean closed;
+
+    SegmentWriter(Path folder, Executor background, Executor syncer) {
+        this.folder = folder;
+        this.background = background;
+        this.syncer = syncer;
+    }
+
+    /** Past the limit it waits for the disk, and throws if the disk refuses. */
+    void write(Segment segment) {
+        toWrite.add(segment);
+        if (unwrittenEntries.addAndGet(segment.count()) <= MAX_UNWRITTEN_ENTRIES) {
+            schedule();
+            return;
+        }
+        try {
+            flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write identities to " + folder + ": " + e.getMessage(), e);
+        }
+    }
+
+    void delete(List<Segment> segments, long throughIndex) {
+        segments.forEach(Segment::markForgotten);
+        toDelete.add(new Expired(segments, throughIndex));
+        schedule();
+    }
+
+    /** Holds no lock while it waits for the disk, since the store's own thread may need to flush. */
+    void sync(List<Segment> segments) {
+        if (segments.isEmpty()) {
+            return;
+        }
+        try {
+            flush();
+            for (Segment segment : segments) {
+                force(segment.file());
+            }
+            force(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void force(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        } catch (NoSuchFileException forgotten) {
+            // No start will ask for it.
+        }
+    }
+
+    long unwrittenBytes() {
+        return unwrittenEntries.get() * SegmentFormat.ENTRY_BYTES;
+    }
+
+    private void schedule() {
+        if (!scheduled.getAndSet(true)) {
+            background.execute(() -> {
+                scheduled.set(false);
+                tryFlush();
+            });
+        }
+    }
+
+    private synchronized void tryFlush() {
+        try {
+            flush();
+            failing = false;
+        } catch (IOException e) {
+            if (!failing) {
+                LOG.warn("Cannot write identities to {}, so they wait in memory: {}", folder, e.toString());
+            }
+            failing = true;
+        }
+    }
+
+    synchronized void flush() throws IOException {
+        if (closed) {
+            return; // The folder may belong to another store by now.
+        }
+        for (Expired expired = toDelete.peek(); expired != null; expired = toDelete.peek()) {
+            new Extent(expired.throughIndex(), 0).write(folder);
+            noted.addAll(toDelete.remove().segments());
+        }
+        if (!noted.isEmpty() && !deleting) {
+            deleting = true;
+            syncer.execute(this::deleteNoted);
+        }
+        for (Segment segment = toWrite.peek(); segment != null; segment = toWrite.peek()) {
+            segment.write();
+            unwrittenEntries.addAndGet(-toWrite.remove().count());
+        }
+    }
+
+    private void deleteNoted() {
+        List<Segment> due;
+        synchronized (this) {
+            deleting = false;
+            due = List.copyOf(noted);
+        }
+        try {
+            force(folder.resolve(Extent.FILE_NAME));
+            deleteFiles(due);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete expired identities in {} yet: {}", folder, e.toString());
+        }
+    }
+
+    /** Once it is closed, the next store on this folder deletes them. */
+    private synchronized void deleteFiles(List<Segment> due) throws IOException {
+        if (!closed) {
+            for (Segment segment : due) {
+                Files.deleteIfExists(segment.file());
+            }
+            noted.subList(0, due.size()).clear();
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        tryFlush();
+        closed = true;
+    }
+}

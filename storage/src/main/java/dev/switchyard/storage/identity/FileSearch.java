@@ -1,0 +1,76 @@
+package dev.switchyard.storage.identity;
+
+import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.partition.IdentityLookup;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The reads that settle which identities of one run are in the store's files. */
+final class FileSearch implements IdentityLookup.Search {
+    private record Read(Haystack where, int identity, long high, int low) {}
+
+    private final List<Read> reads = new ArrayList<>();
+    private final List<Read> hits = new ArrayList<>();
+    private final int identities;
+    private final long throughSerial;
+    private final long retirements;
+    private @Nullable DamagedFileException failure;
+
+    /**
+     * @param throughSerial that of the newest segment so far
+     * @param retirements how often the store has retired files so far
+     */
+    FileSearch(int identities, long throughSerial, long retirements) {
+        this.identities = identities;
+        this.throughSerial = throughSerial;
+        this.retirements = retirements;
+    }
+
+    void add(Haystack where, Fingerprints all, int identity) {
+        reads.add(new Read(where, identity, all.high(identity), (int) all.low(identity)));
+    }
+
+    int size() {
+        return reads.size();
+    }
+
+    long throughSerial() {
+        return throughSerial;
+    }
+
+    @Override
+    public void run() {
+        try (OpenFiles files = new OpenFiles()) {
+            read(files);
+        } catch (DamagedFileException e) {
+            failure = e;
+        }
+    }
+
+    void read(OpenFiles files) {
+        boolean[] found = new boolean[identities];
+        for (Read read : reads) {
+            if (!found[read.identity] && read.where.contains(read.high, read.low, files)) {
+                found[read.identity] = true;
+                hits.add(read);
+            }
+        }
+    }
+
+    /**
+     * Whether it ran to its end. It may have failed only because a file was retired meanwhile.
+     *
+     * @throws DamagedFileException if none was
+     */
+    boolean isComplete(long retirementsNow) {
+        if (failure != null && retirementsNow == retirements) {
+            throw failure;
+        }
+        return failure == null;
+    }
+
+    void report(boolean[] found) {
+        hits.forEach(hit -> found[hit.identity] = true);
+    }
+}

@@ -1,0 +1,155 @@
+package dev.switchyard.storage.identity;
+
+import dev.switchyard.protocol.Settings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Decides what leaves a store's memory and its disk, oldest first, and keeps the record of what has. */
+final class Forgetting {
+    private final Settings settings;
+    private final Volumes volumes;
+    private final SegmentWriter writer;
+    private final OpenFiles files;
+    private Extent extent;
+    private long served;
+    private long timeS;
+    private long expiredEntries;
+
+    Forgetting(Settings settings, Volumes volumes, Extent extent, SegmentWriter writer, OpenFiles files) {
+        this.settings = settings;
+        this.volumes = volumes;
+        this.extent = extent;
+        this.writer = writer;
+        this.files = files;
+        dateSegments();
+        // The newest generation shows how far the count had come, so that a start does not take all of them for needed.
+        long longestKeepS = settings.latenessS() + settings.maxFutureS() + 2;
+        volumes.segments()
+                .reduce((older, newer) -> newer)
+                .ifPresent(newest -> advance(endOf(newest).keepThrough() - longestKeepS, 0));
+    }
+
+    Extent extent() {
+        return extent;
+    }
+
+    long served() {
+        return served;
+    }
+
+    /** How many of the sealed identities {@code lateness} needs. */
+    long neededEntries() {
+        return volumes.entries() - expiredEntries;
+    }
+
+    /** A replay passes counts that the files are already beyond. */
+    void advance(long servedNow, long logTimeS) {
+        served = Math.max(served, servedNow);
+        timeS = Math.max(timeS, logTimeS);
+        countExpired();
+    }
+
+    void countExpired() {
+        expiredEntries = expired().stream().mapToLong(Segment::count).sum();
+    }
+
+    private List<Segment> expired() {
+        return volumes.oldest(
+                segment -> segment.isExpiredAt(served) && segment.times().latestS() != Extent.UNKNOWN_S);
+    }
+
+    void date(long logTimeS) {
+        if (!extent.isDated()) {
+            extent = extent.dated(logTimeS, settings.latenessS());
+            dateSegments();
+            retire(List.of());
+        }
+    }
+
+    private void dateSegments() {
+        if (extent.isDated()) {
+            volumes.segments().forEach(segment -> segment.date(extent.upgradedAtS(), settings.maxFutureS()));
+            volumes.all().forEach(Volume::recount);
+            volumes.changed();
+        }
+    }
+
+    /** @param openEntries how many identities the open segment has */
+    void keepWithin(Allowance allowance, int openEntries) {
+        long longerS = Math.max(0, allowance.rememberS() - settings.latenessS());
+        List<Segment> expired = expired();
+        List<Segment> forgotten = expired.stream()
+                .takeWhile(segment ->
+                        segment.isExpiredAt(served - longerS) || endOf(segment).closedAtS() <= allowance.diskAfterS())
+                .toList();
+        if (!forgotten.isEmpty()) {
+            forget(forgotten, openEntries);
+        }
+        leaveMemory(expired.size() - forgotten.size(), allowance);
+        countExpired();
+    }
+
+    private void forget(List<Segment> oldest, int openEntries) {
+        long latestS = oldest.stream()
+                .mapToLong(segment -> segment.times().latestS())
+                .max()
+                .orElseThrow();
+        // An older release's times are only bounds, and nothing expires within lateness of its time.
+        long boundS = timeS == 0 ? latestS : timeS - settings.latenessS();
+        boolean undated = oldest.get(oldest.size() - 1).header().format() == SegmentFormat.UNDATED;
+        extent = extent.forgot(endOf(oldest.get(oldest.size() - 1)), undated ? Math.min(latestS, boundS) : latestS);
+        retire(volumes.forget(oldest, openEntries));
+    }
+
+    private void leaveMemory(int expiredSegments, Allowance allowance) {
+        int left = expiredSegments;
+        for (Volume volume : volumes.full()) {
+            left -= volume.segments().size();
+            if (left < 0 || volume.file() == null) {
+                return;
+            }
+            Segment.End end = endOf(volume.last());
+            if (end.closedAtS() > allowance.memoryAfterS() && end.index() > extent.onDiskThrough()) {
+                return;
+            }
+            if (volume.isInMemory()) {
+                volume.close();
+                volume.segments().forEach(Segment::dropDirectory);
+                volumes.changed();
+                extent = extent.leftMemory(end);
+                retire(List.of());
+            }
+        }
+    }
+
+    /** Records the extent, and deletes the files. */
+    void retire(List<Path> unneeded) {
+        unneeded.forEach(files::close);
+        writer.delete(unneeded, extent);
+    }
+
+    Holdings holdings() {
+        List<Holdings.Spare> spare = new ArrayList<>();
+        int left = expired().size();
+        for (int i = 0; left > 0; i++) {
+            Volume volume = volumes.all().get(i);
+            List<Segment> expired = volume.segments()
+                    .subList(0, Math.min(left, volume.segments().size()));
+            left -= expired.size();
+            TagFile file = expired.size() == volume.segments().size() ? volume.file() : null;
+            long diskBytes = expired.stream().mapToLong(Segment::fileBytes).sum() + (file == null ? 0 : file.bytes());
+            long closedAtS = endOf(expired.get(expired.size() - 1)).closedAtS();
+            spare.add(new Holdings.Spare(closedAtS, file == null ? 0 : volume.memoryBytes(), diskBytes));
+        }
+        // Times that an older release did not store are known once the partition has had a leader.
+        return extent.rememberedSinceS() == Extent.UNKNOWN_S
+                ? new Holdings(spare, timeS, timeS)
+                : new Holdings(spare, extent.rememberedSinceS(), extent.forgottenThroughS());
+    }
+
+    private static Segment.End endOf(Segment segment) {
+        return Objects.requireNonNull(segment.generationEnd());
+    }
+}

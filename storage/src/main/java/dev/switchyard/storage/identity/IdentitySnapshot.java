@@ -1,0 +1,53 @@
+package dev.switchyard.storage.identity;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The files that make up a store's part of a snapshot. They may be thousands, so any thread may use it. Until it is
+ * closed, the store deletes no file.
+ */
+public final class IdentitySnapshot implements AutoCloseable {
+    private final List<Segment> segments;
+    private final List<Path> tagFiles;
+    private final Extent extent;
+    private final SegmentWriter writer;
+
+    IdentitySnapshot(List<Segment> segments, List<Path> tagFiles, Extent extent, SegmentWriter writer) {
+        this.segments = segments;
+        this.tagFiles = tagFiles;
+        this.extent = extent;
+        this.writer = writer;
+        writer.hold();
+    }
+
+    /**
+     * Reads back the files that nothing has read back yet. Do it before trimming the log: until then, the log can still
+     * rebuild a damaged one.
+     *
+     * @throws DamagedFileException if it meets one
+     */
+    public void verify() throws IOException {
+        writer.flush();
+        segments.forEach(Segment::verify);
+    }
+
+    /** Hard-links the files, without syncing them. */
+    public void writeTo(Path flatFolder) throws IOException {
+        writer.flush();
+        for (Segment segment : segments) {
+            segment.linkInto(flatFolder);
+        }
+        for (Path file : tagFiles) {
+            Files.createLink(flatFolder.resolve(file.getFileName()), file);
+        }
+        extent.write(flatFolder);
+    }
+
+    @Override
+    public void close() {
+        writer.release();
+    }
+}

@@ -1,0 +1,105 @@
+package dev.switchyard.storage.identity;
+
+import dev.switchyard.storage.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Pairs the segments that a start has found with the stored tables that cover them. */
+final class StoredVolumes {
+    /** Segments without a table are cut into runs of about this many identities, which bounds a build's memory. */
+    private static final long LEAST_BUILT_ENTRIES = 1 << 24;
+
+    private static final int BUILT_VOLUMES = 4;
+
+    /** A table that has a segment under that stamp. */
+    private record Place(TagFile file, int stamp) {}
+
+    private StoredVolumes() {}
+
+    /** Leaves the folder with exactly the tag files of the result. Volumes without one have yet to be built. */
+    static List<Volume> match(List<Segment> segments, List<TagFile> files, Path folder) throws IOException {
+        Map<Segment.Key, List<Place>> places = new HashMap<>();
+        for (TagFile file : files) {
+            for (int stamp = 0; stamp < file.segments().size(); stamp++) {
+                places.computeIfAbsent(file.segments().get(stamp), key -> new ArrayList<>())
+                        .add(new Place(file, stamp));
+            }
+        }
+        long all = segments.stream().mapToLong(Segment::count).sum();
+        long builtEntries = Math.max(LEAST_BUILT_ENTRIES, all / BUILT_VOLUMES);
+        Set<Path> used = new HashSet<>();
+        List<Volume> volumes = new ArrayList<>();
+        for (int from = 0; from < segments.size(); ) {
+            List<Segment> rest = segments.subList(from, segments.size());
+            Place best = null;
+            for (Place place : places.getOrDefault(rest.get(0).key(), List.of())) {
+                if (!used.contains(place.file.path().getFileName())
+                        && (best == null || covered(place, rest) > covered(best, rest))) {
+                    best = place;
+                }
+            }
+            Volume volume = best == null ? unbuilt(rest, places.keySet(), builtEntries) : stored(best, rest, folder);
+            if (best != null) {
+                used.add(best.file.path().getFileName());
+            }
+            volumes.add(volume);
+            from += volume.segments().size();
+        }
+        for (Path file : Folders.list(folder, TagFile.FILE_PREFIX)) {
+            if (!used.contains(file.getFileName())) {
+                Files.delete(file);
+            }
+        }
+        return volumes;
+    }
+
+    /** How many of the segments, from the first on, the table has. */
+    private static int covered(Place place, List<Segment> segments) {
+        List<Segment.Key> keys = place.file.segments();
+        int count = 0;
+        while (count < Math.min(segments.size(), keys.size() - place.stamp)
+                && keys.get(place.stamp + count).equals(segments.get(count).key())) {
+            count++;
+        }
+        return count;
+    }
+
+    private static Volume stored(Place place, List<Segment> segments, Path folder) throws IOException {
+        TagFile file = place.file;
+        Path own = folder.resolve(file.path().getFileName());
+        if (!own.equals(file.path())) {
+            Files.deleteIfExists(own);
+            Files.createLink(own, file.path());
+        }
+        List<@Nullable Segment> byStamp =
+                new ArrayList<>(Collections.nCopies(file.segments().size(), null));
+        for (int i = covered(place, segments) - 1; i >= 0; i--) {
+            byStamp.set(place.stamp + i, segments.get(i));
+        }
+        return Volume.found(byStamp, new TagFile(own, file.lines(), file.segments()));
+    }
+
+    private static Volume unbuilt(List<Segment> segments, Set<Segment.Key> covered, long mostEntries) {
+        List<@Nullable Segment> run = new ArrayList<>();
+        long entries = 0;
+        for (Segment segment : segments) {
+            if (run.size() == TagTable.STAMPS
+                    || entries >= mostEntries
+                    || (!run.isEmpty() && covered.contains(segment.key()))) {
+                break;
+            }
+            run.add(segment);
+            entries += segment.count();
+        }
+        return Volume.found(run, null);
+    }
+}

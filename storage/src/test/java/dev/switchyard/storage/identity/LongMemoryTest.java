@@ -1,0 +1,203 @@
+package dev.switchyard.storage.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.partition.IdentityLookup;
+import dev.switchyard.storage.Folders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LongMemoryTest {
+    private static final long NEW_TIME_S = 1_000_000;
+
+    @TempDir
+    Path root;
+
+    private final Model model = new Model(3);
+    private Allowance allowance = Allowance.UNLIMITED;
+
+    @Test
+    void withRoomAnIdentityIsFoundWhateverItsTimeUntilRememberHasPassed() throws IOException {
+        allowance = new Allowance(50, Long.MIN_VALUE, Long.MIN_VALUE);
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            Model.Entry first = fill(store, 1, 100);
+            fill(store, 50, 100);
+            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(100);
+            assertThat(store.forgottenThroughS()).isEqualTo(Long.MIN_VALUE);
+            assertThat(store.neededSize()).isEqualTo(600);
+
+            fill(store, 1, 100);
+            assertThat(Model.count(store, first.ids(), first.timeS())).isZero();
+            assertThat(store.forgottenThroughS()).isEqualTo(first.timeS());
+            assertThat(store.holdings().rememberedSinceS()).isEqualTo(first.served());
+        }
+    }
+
+    @Test
+    void whatHasLeftMemoryIsFoundByItsTimeAlsoAfterARestartAndFromASnapshot() throws IOException {
+        allowance = Model.ALL_ON_DISK;
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        Model.Entry first;
+        Model.Entry last;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            first = fill(store, 1, 5000);
+            last = fill(store, 60, 5000);
+            assertOnDiskOnly(store, first);
+            try (IdentitySnapshot files = store.snapshot(last.index())) {
+                files.writeTo(snapshot);
+            }
+        }
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            assertOnDiskOnly(store, first);
+        }
+        try (DiskIdentityStore store = open("b", snapshot, last.index())) {
+            assertOnDiskOnly(store, first);
+        }
+    }
+
+    private void assertOnDiskOnly(DiskIdentityStore store, Model.Entry old) {
+        assertThat(Model.count(store, old.ids(), old.timeS())).isEqualTo(5000);
+        assertThat(Model.count(store, old.ids(), NEW_TIME_S)).isZero();
+        assertThat(store.sizeInMemory()).isLessThan(store.size() / 3);
+        assertThat(store.forgottenThroughS()).isEqualTo(Long.MIN_VALUE);
+        model.check(store);
+    }
+
+    @Test
+    void noAllowanceTakesWhatLatenessNeeds() throws IOException {
+        allowance = new Allowance(0, Long.MAX_VALUE, Long.MAX_VALUE);
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 40, 5000);
+            assertThat(store.sizeInMemory()).isEqualTo(30_000);
+            model.check(store);
+        }
+    }
+
+    @Test
+    void oldOrManyReadsAreLeftToAnotherThreadAndAFewRecentOnesAreNot() throws IOException {
+        allowance = Model.ALL_ON_DISK;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            Model.Entry old = fill(store, 1, 5000);
+            Model.Entry recent = fill(store, 60, 5000);
+            assertThat(search(store, old.ids().subList(0, 1), old.timeS())).isNotNull();
+            assertThat(search(store, recent.ids(), NEW_TIME_S)).isNotNull();
+            assertThat(search(store, recent.ids().subList(0, 3), NEW_TIME_S)).isNull();
+        }
+    }
+
+    @Test
+    void whatIsAddedWhileASearchRunsIsFoundWhereverItHasGotTo() throws IOException {
+        for (int generations : new int[] {0, 1, 5, 60}) {
+            allowance = Model.ALL_ON_DISK;
+            try (DiskIdentityStore store = open("after" + generations, null, -1)) {
+                Model.Entry old = fill(store, 1, 5000);
+                fill(store, 60, 5000);
+                List<Model.Id> late = new Model(77).append(50, false, 5).ids();
+                Fingerprints asked =
+                        Model.fingerprints(Stream.concat(old.ids().stream().limit(50), late.stream())
+                                .toList());
+                long[] times = Model.times(100, old.timeS());
+                boolean[] found = new boolean[100];
+                IdentityLookup.Search search = store.find(asked, times, found, null);
+
+                store.add(Model.fingerprints(late), old.timeS(), old.timeS());
+                for (int i = 0; i < generations; i++) {
+                    fill(store, 1, 5000);
+                }
+                while (search != null) {
+                    search.run();
+                    search = store.find(asked, times, found, search);
+                }
+                assertThat(Model.count(found)).isEqualTo(100);
+            }
+        }
+    }
+
+    @Test
+    void aDayOfSmallGenerationsTakesFewFiles() throws IOException {
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 1500, 10);
+            assertThat(Folders.list(root.resolve("a"), "")).hasSizeLessThan(200);
+            assertThat(store.size()).isEqualTo(15_000);
+        }
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            assertThat(store.size()).isEqualTo(15_000);
+            model.check(store);
+        }
+    }
+
+    @Test
+    void aStartReadsNoSegmentThatAStoredTableCovers() throws IOException {
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 20, 10_000);
+        }
+        Path oldest = Folders.list(root.resolve("a"), "ids-0-0-").get(0);
+        byte[] intact = Files.readAllBytes(oldest);
+        DiskIdentityStoreTest.flipLastEntry(oldest);
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            Files.write(oldest, intact);
+            assertThat(store.size()).isEqualTo(200_000);
+            model.check(store);
+        }
+    }
+
+    /** The files hold generations 2 and 3 of 300 identities each from seed 1, and say that generation 1 is forgotten. */
+    @Test
+    void anOlderReleasesFilesOpenAndWhatItForgotIsBoundedByTheUpgrade() throws IOException {
+        Path folder = Files.createDirectory(root.resolve("a"));
+        for (String name : List.of("identities", "ids-11-0", "ids-21-0")) {
+            try (InputStream stored = getClass().getResourceAsStream("format-1/" + name)) {
+                Files.copy(Objects.requireNonNull(stored), folder.resolve(name));
+            }
+        }
+        SplittableRandom random = new SplittableRandom(1);
+        List<Model.Id> ids = Stream.generate(() -> new Model.Id(random.nextLong(), random.nextLong()))
+                .limit(900)
+                .toList();
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            assertThat(store.covers(30)).isTrue();
+            assertThat(store.forgottenThroughS()).isEqualTo(Long.MAX_VALUE);
+            store.olderReleaseStoppedBy(100);
+            store.olderReleaseStoppedBy(200);
+            assertThat(Model.count(store, ids, NEW_TIME_S)).isEqualTo(600);
+        }
+        allowance = Model.ALL_ON_DISK;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            store.olderReleaseStoppedBy(300);
+            store.forget(1000, 1000);
+            store.forget(1001, 1001);
+            assertThat(store.forgottenThroughS()).isEqualTo(95);
+            assertThat(store.sizeInMemory()).isZero();
+            assertThat(Model.count(store, ids, 99)).isEqualTo(600);
+        }
+    }
+
+    private static IdentityLookup.@Nullable Search search(DiskIdentityStore store, List<Model.Id> ids, long timeS) {
+        return store.find(Model.fingerprints(ids), Model.times(ids.size(), timeS), new boolean[ids.size()], null);
+    }
+
+    private DiskIdentityStore open(String name, @Nullable Path snapshot, long index) throws IOException {
+        DiskIdentityStore store =
+                DiskIdentityStore.open(root.resolve(name), snapshot, index, Model.host(() -> allowance, Runnable::run));
+        store.load(Runnable::run);
+        return store;
+    }
+
+    /** Returns the last generation. */
+    private Model.Entry fill(DiskIdentityStore store, int generations, int identities) {
+        for (int i = 0; i < generations; i++) {
+            Model.apply(model.append(identities, true, 5), store);
+        }
+        return model.log.get(model.log.size() - 1);
+    }
+}
