@@ -10,13 +10,16 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.RatisHost;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.server.audit.Audits;
+import dev.switchyard.server.audit.RestateRoute;
 import dev.switchyard.server.control.ControlPlane;
 import dev.switchyard.server.control.Vitals;
 import dev.switchyard.server.http.AdjustedRowsRoute;
+import dev.switchyard.server.http.AdjustmentsRoute;
 import dev.switchyard.server.http.HttpApi;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ingest.Ingest;
 import dev.switchyard.server.ingest.LeaderCaller;
+import dev.switchyard.server.ingest.refused.LateBilling;
 import dev.switchyard.server.ingest.refused.RefusalRoutes;
 import dev.switchyard.server.ledger.BackupRoutes;
 import dev.switchyard.server.ledger.CommitSender;
@@ -160,8 +163,14 @@ public final class Node implements AutoCloseable {
         }
         Supplier<List<ReplicaStatus>> statuses =
                 () -> host.replicas().values().stream().map(Replica::status).toList();
-        Ingest ingest =
-                keep(new Ingest(config, rpc, caller.leaders(), control, statuses, metrics.counting(partitions)));
+        Ingest ingest = keep(new Ingest(
+                config,
+                rpc,
+                caller.leaders(),
+                control,
+                statuses,
+                metrics.counting(partitions),
+                metrics.counting(partitions::backfill)));
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         ingest.serve(clientPort, peerPort);
@@ -178,6 +187,10 @@ public final class Node implements AutoCloseable {
         HttpApi.Services services = new HttpApi.Services(
                 settings, control, ledger, ingest.gateway(), ingest.refusals()::keepInvalid, control, metrics, budget);
         List<Route> routes = new ArrayList<>(List.of(audits.route()));
+        routes.add(AdjustmentsRoute.of(ledger.adjustments(), readers.prompt()));
+        routes.add(keep(new RestateRoute(settings, control, ledger, caller, readers.bulk()))
+                .route());
+        routes.add(new LateBilling(ingest.refusals(), ingest.gateway()).route());
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes());
         routes.add(new AdjustedRowsRoute(ledger, config.charter().settings()).route());

@@ -42,7 +42,7 @@ final class EventsRoute {
     }
 
     Route route() {
-        return Route.post(PATH, Access.INGEST, this::post).withBody(EventBody.MAX_BYTES, bodies);
+        return Route.post(PATH, Access.INGEST, this::post).withQuery("backfill").withBody(EventBody.MAX_BYTES, bodies);
     }
 
     private CompletableFuture<Response> post(Request request) {
@@ -73,15 +73,16 @@ final class EventsRoute {
     }
 
     private CompletableFuture<Response> submit(Request request, Bytes body, Encoder run) {
+        boolean backfill = request.flag("backfill");
         DecodedEvents events = EventBody.decode(request.headers(), body, run);
         VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), node.metrics());
         if (events.invalid().isEmpty()) {
-            return judge(events).thenApplyAsync(writer::write, request.network());
+            return judge(events, backfill).thenApplyAsync(writer::write, request.network());
         }
         long heldBytes = Math.min(
                 events.invalid().size() * BYTES_PER_PROBLEM, bodies.bytes().capacity() / 2);
         bodies.takeOrRefuse(heldBytes);
-        return judge(events)
+        return judge(events, backfill)
                 .thenCombineAsync(
                         node.invalid().keep(events.invalid()),
                         (judged, kept) -> writer.write(judged),
@@ -89,9 +90,11 @@ final class EventsRoute {
                 .whenComplete((response, failure) -> bodies.bytes().give(heldBytes));
     }
 
-    private CompletableFuture<? extends @Nullable BatchResult> judge(DecodedEvents events) {
+    private CompletableFuture<? extends @Nullable BatchResult> judge(DecodedEvents events, boolean backfill) {
         return events.validCount() == 0
                 ? CompletableFuture.<@Nullable BatchResult>completedFuture(null)
-                : node.gateway().submit(events.run(), events.validCount());
+                : backfill
+                        ? node.gateway().backfill(events.run(), events.validCount())
+                        : node.gateway().submit(events.run(), events.validCount());
     }
 }

@@ -5,7 +5,6 @@ import dev.switchyard.protocol.Bytes;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes events for any partition to that partition's leader. Any thread may call it, and it never blocks. */
-@FunctionalInterface
 public interface Gateway {
     /**
      * The future always completes normally, within a few seconds. It does so on the thread that routes for the whole
@@ -15,4 +14,7 @@ public interface Gateway {
      * @param count how many events it has
      */
     CompletableFuture<BatchResult> submit(Bytes events, int count);
+
+    /** As {@link #submit}, but an event that is too late and has never counted becomes an adjustment. */
+    CompletableFuture<BatchResult> backfill(Bytes events, int count);
 }

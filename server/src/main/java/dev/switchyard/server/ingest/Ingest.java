@@ -1,5 +1,6 @@
 package dev.switchyard.server.ingest;
 
+import dev.switchyard.client.BatchResult;
 import dev.switchyard.client.internal.Carrier;
 import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.client.internal.Leaders;
@@ -10,6 +11,7 @@ import dev.switchyard.client.internal.RoutingPolicy;
 import dev.switchyard.client.internal.RpcCarrier;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Member;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.NodeConfig;
@@ -20,6 +22,7 @@ import dev.switchyard.transport.RpcRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -44,20 +47,27 @@ public final class Ingest implements AutoCloseable {
     private final Submissions submissions;
     private final PartitionIngress local;
     private final PartitionIngress fromClients;
+    private final PartitionIngress localBackfill;
+    private final PartitionIngress backfillFromClients;
     private final Relay relay;
     private final Router toLeaders;
     private final Router toRelays;
+    private final Router backfillToLeaders;
     private final Refusals refusals;
     private volatile boolean large;
 
-    /** @param replicas the status of each replica on this node */
+    /**
+     * @param replicas the status of each replica on this node
+     * @param backfill as {@code ingress}, but it backfills what is too late
+     */
     public Ingest(
             NodeConfig config,
             Rpc peers,
             Leaders leaders,
             ClusterLink link,
             Supplier<List<ReplicaStatus>> replicas,
-            PartitionIngress ingress) {
+            PartitionIngress ingress,
+            PartitionIngress backfill) {
         this.link = link;
         Settings settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
@@ -66,12 +76,17 @@ public final class Ingest implements AutoCloseable {
         submissions = new Submissions(partitions, loop);
         local = refusals.around(ingress);
         fromClients = refusals.around((partition, events) -> ClientCheck.submit(ingress, partition, events));
+        localBackfill = refusals.aroundBackfill(backfill);
+        backfillFromClients =
+                refusals.aroundBackfill((partition, events) -> ClientCheck.submit(backfill, partition, events));
         String self = config.self().peerAddress();
         RoutingPolicy policy = RoutingPolicy.forGateway(
                 GATEWAY_PATIENCE,
                 Math.min(MAX_GATEWAY_BYTES, Runtime.getRuntime().maxMemory() / 16));
         toLeaders =
                 new Router(partitions, settings.spread(), leaders, carrier(self, local, new RpcCarrier(peers)), policy);
+        Carrier backfills = carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL));
+        backfillToLeaders = new Router(partitions, settings.spread(), leaders, backfills, policy);
         relay = new Relay(toLeaders);
         toRelays = new Router(
                 partitions,
@@ -86,6 +101,8 @@ public final class Ingest implements AutoCloseable {
         serve(clientPort, Member::clientAddress, fromClients);
         serve(peerPort, Member::peerAddress, local);
         peerPort.register(IngestProtocol.RELAY, request -> submissions.submit(relay, request));
+        clientPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(backfillFromClients, request));
+        peerPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(localBackfill, request));
         refusals.serve(peerPort);
         loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
     }
@@ -97,7 +114,17 @@ public final class Ingest implements AutoCloseable {
     }
 
     public Gateway gateway() {
-        return (events, count) -> (large ? toRelays : toLeaders).submit(events, count, Map.of());
+        return new Gateway() {
+            @Override
+            public CompletableFuture<BatchResult> submit(Bytes events, int count) {
+                return (large ? toRelays : toLeaders).submit(events, count, Map.of());
+            }
+
+            @Override
+            public CompletableFuture<BatchResult> backfill(Bytes events, int count) {
+                return backfillToLeaders.submit(events, count, Map.of());
+            }
+        };
     }
 
     public Refusals refusals() {
@@ -106,11 +133,12 @@ public final class Ingest implements AutoCloseable {
 
     /** The bytes of events that the gateway holds while they await verdicts. */
     public long gatewayBytes() {
-        return toLeaders.heldBytes() + toRelays.heldBytes();
+        return toLeaders.heldBytes() + toRelays.heldBytes() + backfillToLeaders.heldBytes();
     }
 
     @Override
     public void close() {
+        backfillToLeaders.close();
         toRelays.close();
         toLeaders.close();
         loop.shutdownNow();

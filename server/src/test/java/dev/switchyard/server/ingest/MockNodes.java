@@ -106,10 +106,17 @@ final class MockNodes implements AutoCloseable {
             NodeConfig config =
                     new NodeConfig(charter, node.self, "127.0.0.1", List.of(), data, false, null, Duration.ZERO);
             node.caller = new LeaderCaller(node.peers, config);
-            node.ingest = new Ingest(config, node.peers, node.caller.leaders(), link(), node::statuses, (p, events) -> {
-                node.runs.incrementAndGet();
-                return node.ingress.submit(p, events);
-            });
+            node.ingest = new Ingest(
+                    config,
+                    node.peers,
+                    node.caller.leaders(),
+                    link(),
+                    node::statuses,
+                    (p, events) -> {
+                        node.runs.incrementAndGet();
+                        return node.ingress.submit(p, events);
+                    },
+                    node::judge);
             node.ingest.serve(node.clientPort, node.peerPort);
         }
     }

@@ -19,11 +19,11 @@ public final class LateBilling {
     private static final int PAGE_EVENTS = 10_000;
 
     private final Refusals refusals;
-    private final Gateway backfill;
+    private final Gateway gateway;
 
-    public LateBilling(Refusals refusals, Gateway backfill) {
+    public LateBilling(Refusals refusals, Gateway gateway) {
         this.refusals = refusals;
-        this.backfill = backfill;
+        this.gateway = gateway;
     }
 
     public Route route() {
@@ -44,7 +44,7 @@ public final class LateBilling {
     private CompletableFuture<LateBill> bill(RefusalListing.Merged page) {
         Encoder run = new Encoder();
         page.refusals().forEach(refusal -> run.putRaw(refusal.event()));
-        return backfill.submit(run.bytes(), page.refusals().size())
+        return gateway.backfill(run.bytes(), page.refusals().size())
                 .thenComposeAsync(result -> refusals.settleEverywhere(counted(page.refusals(), result))
                         .thenApply(settled -> report(page, result)));
     }
