@@ -50,9 +50,7 @@ final class ClockFaults {
             jumpMs = 0;
         } else if (!confirming && allCanVouch()) {
             jumpMs = world.oneOf(List.of(-YEAR_MS, -50_000L, 50_000L, 7_200_000L, YEAR_MS));
-        } else if (unwitnessedJumps
-                && cluster.control.stream()
-                        .allMatch(replica -> replica.state().timeline().timeS() > 0)) {
+        } else if (unwitnessedJumps && simulation.referee.decisions.timeS() > 0) {
             jumpMs = YEAR_MS;
         }
         world.note("all clocks are off by " + jumpMs + " ms");

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Change.Tick.class, name = "tick"),
+    @JsonSubTypes.Type(value = Change.Barrier.class, name = "barrier"),
     @JsonSubTypes.Type(value = Change.Order.class, name = "order"),
     @JsonSubTypes.Type(value = Change.Step.class, name = "step"),
     @JsonSubTypes.Type(value = Change.Finish.class, name = "finish"),
@@ -31,6 +32,9 @@ public sealed interface Change {
     int FORMAT = 1;
 
     record Tick(long timeS) implements Change {}
+
+    /** Changes nothing. A leader that sees its own applied knows that it has applied all before it. */
+    record Barrier(long mark) implements Change {}
 
     /**
      * An operator's command, with what only the leader can find out.

@@ -43,6 +43,7 @@ public final class ControlLeader {
     private final PlanDriver driver;
     private final RepairDriver repairs;
     private final CommandDesk desk;
+    private final Change.Barrier barrier;
     private final Map<String, Member> joining = new TreeMap<>();
     private final Map<String, List<Errand>> errands = new HashMap<>();
     private @Nullable Map<String, List<GroupId>> heirs;
@@ -52,6 +53,7 @@ public final class ControlLeader {
     private long trafficAtMs;
     private long nowMs;
     private long tickedS;
+    private boolean pastBarrier;
     private long lookAtMs;
     private long balanceAtMs;
     private long handOverAtMs;
@@ -62,6 +64,7 @@ public final class ControlLeader {
         this.clock = clock;
         this.log = log;
         this.nowMs = nowMs;
+        barrier = new Change.Barrier(nowMs);
         census = new Census(nowMs);
         builds = new BuildWatch(state, census);
         driver = new PlanDriver(state, census);
@@ -95,6 +98,8 @@ public final class ControlLeader {
                 clock.confirm(confirmed.time(), nowMs);
             }
             desk.applied(order, nowMs);
+        } else if (change.equals(barrier)) {
+            pastBarrier = true;
         } else if (change instanceof Change.Moves) {
             orderMoves();
         }
@@ -211,6 +216,11 @@ public final class ControlLeader {
     }
 
     private long tick() {
+        if (state.timeS() == 0 && !pastBarrier) {
+            // The first tick may be any time at all, so make sure that the log holds no earlier one.
+            propose(barrier);
+            return Long.MAX_VALUE;
+        }
         Roster roster = state.roster;
         List<Long> clocksMs = Stream.concat(roster.nodesOf(GroupId.CONTROL).stream(), roster.seats().keySet().stream())
                 .distinct()

@@ -3,6 +3,7 @@ package dev.switchyard.core.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Decoder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -138,6 +139,18 @@ class LogTimeTest {
         setAllClocks(rig, 0);
         rig.run(2);
         assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void aLeaderThatHasYetToApplyItsLogDoesNotTakeTheClusterForANewOne() {
+        setAllClocks(rig, 24 * HOUR_MS);
+        rig.state = ControlState.founding(rig.charter);
+        rig.committing = false;
+        restartAllAfter(60_000);
+        assertThat(rig.uncommitted)
+                .map(entry -> Change.read(new Decoder(entry)))
+                .isNotEmpty()
+                .noneMatch(Change.Tick.class::isInstance);
     }
 
     @Test
