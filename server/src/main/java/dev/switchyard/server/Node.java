@@ -122,7 +122,16 @@ public final class Node implements AutoCloseable {
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
         CommitSender sender = keep(new CommitSender(ledger));
         Partitions partitions = keep(new Partitions(
-                config.data().resolve("identities"), config, control, wall, disk, gauge, warmUp, workers, sender));
+                config.data().resolve("identities"),
+                config,
+                control,
+                wall,
+                disk,
+                gauge,
+                warmUp,
+                workers,
+                sender,
+                budget.account(MemoryBudget.Use.PARKED_EVENTS)));
         // Until control has been heard, the retention may be an older and shorter one.
         AtomicBoolean heard = new AtomicBoolean();
         watcher.every(

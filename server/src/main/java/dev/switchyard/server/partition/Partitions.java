@@ -18,7 +18,7 @@ import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
-import dev.switchyard.server.runtime.MemoryBudget;
+import dev.switchyard.server.runtime.MemoryAccount;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.SideWorkers;
@@ -107,7 +107,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             StrainGauge gauge,
             WarmUp warmUp,
             Workers workers,
-            CommitSender sender) {
+            CommitSender sender,
+            MemoryAccount parked) {
         this.folder = folder;
         this.gauge = gauge;
 
@@ -130,7 +131,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 new LongMemory(charter, timeline::get, maxHeldBytes / 4),
                 new AtomicInteger(),
                 warmUp,
-                Parking.room(MemoryBudget.ofHeap().account(MemoryBudget.Use.PARKED_EVENTS), machines.values()));
+                Parking.room(parked, machines.values()));
         loops = IntStream.range(0, LOOPS).mapToObj(i -> new Loop("partitions")).toList();
     }
 
