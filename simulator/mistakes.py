@@ -58,6 +58,15 @@ MISTAKES = {
     "an identity is forgotten at exactly `time + lateness`": [
         ("PartitionState", "settings.latenessS() + 1", "settings.latenessS() - 2"),
     ],
+    "`too_late` never says that it may have counted": [
+        ("Admission", "doubtful ? Verdict.MAY_HAVE_COUNTED : verdict.code()", "verdict.code()"),
+    ],
+    "identities on disk are taken to have no late events": [
+        ("PartitionState", "beforeS - settings.latenessS()));", "beforeS));"),
+    ],
+    "a run is judged without waiting for the disk": [
+        ("Admission", "if (search != null) {", "if (false) {"),
+    ],
     "ticks are applied out of order, in control": [
         ("Timeline", "if (tickS <= timeS())", "if (tickS == timeS())"),
     ],

@@ -47,7 +47,8 @@ final class Traffic {
 
     private Usage next() {
         if (!sent.isEmpty() && world.chance(0.15)) {
-            Usage original = sent.get(world.between(Math.max(0, sent.size() - 60), sent.size() - 1));
+            int back = world.oneOf(List.of(60, 60, 200, sent.size()));
+            Usage original = sent.get(world.between(Math.max(0, sent.size() - back), sent.size() - 1));
             return world.chance(0.7) ? original : new Usage(original.identity(), timeNanos(), value());
         }
         // The same short id turns up under other tenants, meters and sources.

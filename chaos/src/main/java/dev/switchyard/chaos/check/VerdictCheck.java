@@ -135,8 +135,9 @@ final class VerdictCheck {
                 "%s never got a verdict",
                 event);
         boolean denied = tries.stream()
-                .anyMatch(each ->
-                        each.is(Verdict.TOO_LATE) && each.span().beginUs() >= sinceUs && isRemembered(earliestS, each));
+                .anyMatch(each -> each.is(Verdict.TOO_LATE)
+                        && each.span().beginUs() >= sinceUs
+                        && (isRemembered(earliestS, each) || saysNeverCounted(each, doubt.get())));
         return denied ? Optional.empty() : Optional.of(new Fate(event, false, earliestS, latestS));
     }
 
@@ -144,12 +145,25 @@ final class VerdictCheck {
         long loggedAtS = first.attempt().loggedAtS();
         for (Try other : tries) {
             boolean refused = other.is(Verdict.TOO_LATE) || other.is(Verdict.TOO_EARLY);
-            boolean forgot = refused && other.span().beginUs() > first.span().endUs() && isRemembered(loggedAtS, other);
+            boolean forgot = refused
+                    && other.span().beginUs() > first.span().endUs()
+                    && (isRemembered(loggedAtS, other) || saysNeverCounted(other, first));
             boolean premature = other.is(Verdict.DUPLICATE)
                     && other.span().endUs() < first.span().beginUs();
             findings.require(!forgot && !premature, VERDICTS, "these verdicts contradict each other: %s", tries);
         }
         return new Fate(first.attempt().event(), true, loggedAtS, loggedAtS);
+    }
+
+    /** Without its flag, "too late" denies any acceptance with the same time, however long ago. */
+    private boolean saysNeverCounted(Try refusal, Try earlier) {
+        return run.start.format() >= Entry.FIRST_FORMAT_WITH_LONG_MEMORY
+                && refusal.is(Verdict.TOO_LATE)
+                && !refusal.attempt().mayHaveCounted()
+                && refusal.attempt()
+                        .event()
+                        .time()
+                        .equals(earlier.attempt().event().time());
     }
 
     /** Whether an identity that was logged at this time or later must still have been known to a try. */

@@ -36,6 +36,7 @@ record ClientWay(SwitchyardClient client, History history) implements Sender.Way
 
     private static Attempt attempt(Event event, SendResult result) {
         Instant loggedAt = Objects.requireNonNullElse(result.loggedAt(), Instant.EPOCH);
-        return new Attempt(event, result.verdict(), loggedAt.getEpochSecond(), result.wasInDoubt());
+        return new Attempt(
+                event, result.verdict(), loggedAt.getEpochSecond(), result.wasInDoubt(), result.mayHaveCounted());
     }
 }

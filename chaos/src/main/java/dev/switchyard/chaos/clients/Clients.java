@@ -43,6 +43,7 @@ public final class Clients implements AutoCloseable {
 
     private final History history;
     private final Entry.Start run;
+    private final boolean remembersLong;
     private final SwitchyardClient client;
     private final List<Sender> senders = new ArrayList<>();
     private final List<Reader> readers = new ArrayList<>();
@@ -60,7 +61,9 @@ public final class Clients implements AutoCloseable {
     public Clients(Endpoints endpoints, History history, long seed, int eventsPerS, Commands commands) {
         this.history = history;
         SplittableRandom random = new SplittableRandom(seed);
-        run = begin(new ClusterApi(endpoints).get("/v1/status", Status.class), seed);
+        Status status = new ClusterApi(endpoints).get("/v1/status", Status.class);
+        run = begin(status, seed);
+        remembersLong = status.retention().rememberS() > 20 * status.settings().latenessS();
         client = SwitchyardClient.builder()
                 .urls(endpoints.urls().stream().map(URI::toString).toList())
                 .token(endpoints.token())
@@ -95,8 +98,8 @@ public final class Clients implements AutoCloseable {
     }
 
     private void startSender(Sender.Way way, SplittableRandom random, int batch) {
-        Sender sender =
-                new Sender(way, new Events(random, run.settings(), run.tenants(), "s" + senders.size()), history);
+        Sender sender = new Sender(
+                way, new Events(random, run.settings(), run.tenants(), "s" + senders.size(), remembersLong), history);
         senders.add(sender);
         repeat(Sender.PERIOD_MS, () -> sender.sendBatch(finishing ? 0 : batch));
     }

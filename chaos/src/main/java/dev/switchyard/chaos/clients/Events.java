@@ -18,9 +18,12 @@ final class Events {
     private final Settings settings;
     private final List<String> tenants;
     private final String source;
+    private final boolean remembersLong;
     private long count;
 
-    Events(SplittableRandom random, Settings settings, List<String> tenants, String source) {
+    /** @param remembersLong whether the cluster is set to know an identity with a new time for far longer than lateness */
+    Events(SplittableRandom random, Settings settings, List<String> tenants, String source, boolean remembersLong) {
+        this.remembersLong = remembersLong;
         this.random = random;
         this.settings = settings;
         this.tenants = tenants;
@@ -39,6 +42,18 @@ final class Events {
     /** The same identity with another value. Its time is no later, so it is too late once the first is forgotten. */
     Event altered(Event first) {
         return new Event(first.identity(), first.time().minusSeconds(random.nextInt(3)), value());
+    }
+
+    /** Whether a resend of it would now be well past lateness. */
+    boolean isLongPast(Event event, long nowUs) {
+        return nowUs / 1_000_000 > event.time().getEpochSecond() + 2 * settings.latenessS() + settings.maxFutureS();
+    }
+
+    /** As a rewound source sends it, or as an SDK does that stamps each attempt. */
+    Event resent(Event first, long nowUs) {
+        return remembersLong && random.nextBoolean()
+                ? new Event(first.identity(), Instant.EPOCH.plusNanos(nowUs * 1000), first.value())
+                : first;
     }
 
     boolean oneIn(int chances) {

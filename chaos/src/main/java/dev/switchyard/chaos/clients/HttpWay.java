@@ -95,7 +95,11 @@ final class HttpWay implements Sender.Way {
             String word = result.path("reason").asText(result.path("status").asText("unknown"));
             Instant loggedAt = Instant.parse(result.path("logged_at").asText(Instant.EPOCH.toString()));
             attempts.add(new Attempt(
-                    event, Verdict.valueOf(word.toUpperCase(Locale.ROOT)), loggedAt.getEpochSecond(), false));
+                    event,
+                    Verdict.valueOf(word.toUpperCase(Locale.ROOT)),
+                    loggedAt.getEpochSecond(),
+                    false,
+                    result.path("may_have_counted").asBoolean()));
         }
         return attempts;
     }

@@ -22,6 +22,7 @@ final class Sender {
 
     private static final int MAX_UNSETTLED = 200_000;
     private static final int MAX_RESENDS_A_BATCH = 1000;
+    private static final int MAX_OLD_A_BATCH = 4;
 
     /** One way into the cluster. Its futures always complete normally. */
     interface Way {
@@ -33,6 +34,9 @@ final class Sender {
     private final History history;
     private final Queue<Event> inDoubt = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable Event> lastAccepted = new AtomicReference<>();
+    /** The first accepted event of each reply, to be sent again long after lateness. */
+    private final Queue<Event> old = new ConcurrentLinkedQueue<>();
+
     private final AtomicInteger unsettled = new AtomicInteger();
 
     Sender(Way way, Events events, History history) {
@@ -76,10 +80,19 @@ final class Sender {
         if (accepted != null) {
             batch.add(events.altered(accepted));
         }
+        for (int i = 0;
+                i < MAX_OLD_A_BATCH && !old.isEmpty() && events.isLongPast(old.element(), history.nowUs());
+                i++) {
+            batch.add(events.resent(old.remove(), history.nowUs()));
+        }
     }
 
     private void settle(Send send) {
         history.add(send);
+        send.attempts().stream()
+                .filter(attempt -> attempt.verdict() == Verdict.ACCEPTED)
+                .findFirst()
+                .ifPresent(attempt -> old.add(attempt.event()));
         for (Attempt attempt : send.attempts()) {
             if (attempt.verdict() == Verdict.UNKNOWN) {
                 inDoubt.add(attempt.event());

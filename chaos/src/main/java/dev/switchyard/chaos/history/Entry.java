@@ -34,9 +34,11 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Entry.End.class)
 })
 public sealed interface Entry {
-    int FORMAT = 2;
+    int FORMAT = 3;
 
     int FIRST_FORMAT_WITH_FEED = 2;
+
+    int FIRST_FORMAT_WITH_LONG_MEMORY = 3;
 
     /**
      * When a call began and ended, in Unix microseconds on the recorder's one monotonic clock. So if one call's end is
@@ -70,7 +72,11 @@ public sealed interface Entry {
      * @param resent whether the Java client made an earlier attempt of its own that got no answer
      */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Attempt(Event event, Verdict verdict, long loggedAtS, boolean resent) {}
+    record Attempt(Event event, Verdict verdict, long loggedAtS, boolean resent, boolean mayHaveCounted) {
+        public Attempt(Event event, Verdict verdict, long loggedAtS, boolean resent) {
+            this(event, verdict, loggedAtS, resent, false);
+        }
+    }
 
     /** @param httpStatus 0 if no reply came, or the Java client was used */
     record Send(Span span, String via, int httpStatus, List<Attempt> attempts) implements Entry {

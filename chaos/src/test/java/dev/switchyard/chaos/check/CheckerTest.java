@@ -114,6 +114,26 @@ class CheckerTest {
     }
 
     @Test
+    void aTooLateThatDeniesAnAcceptanceLongAgoIsCaughtUnlessItSaysThatItMayHaveCounted() {
+        Entry.Start start = (Entry.Start) record.get(0);
+        record.set(0, new Entry.Start(Entry.FORMAT, start.atUs(), start.seed(), start.settings(), start.tenants()));
+        Send first = real.stream()
+                .filter(entry ->
+                        entry instanceof Send send && send.attempts().get(0).verdict() == Verdict.ACCEPTED)
+                .map(Send.class::cast)
+                .findFirst()
+                .orElseThrow();
+        Entry.Event event = first.attempts().get(0).event();
+        long laterUs = first.span().endUs() + 3_600_000_000L;
+        Entry.Span later = new Entry.Span(laterUs, laterUs + 1);
+
+        record.add(new Send(later, "", 422, List.of(new Attempt(event, Verdict.TOO_LATE, 0, false, true))));
+        assertThat(Checker.check(record).examples()).noneMatch(example -> example.contains("contradict"));
+        record.add(new Send(later, "", 422, List.of(new Attempt(event, Verdict.TOO_LATE, 0, false, false))));
+        assertThat(Checker.check(record).examples()).anyMatch(example -> example.contains("contradict"));
+    }
+
+    @Test
     void aStatusOf200ThatHidesAnUnknownIsCaught() {
         Attempt unknown = new Attempt(accepted().attempts().get(0).event(), Verdict.UNKNOWN, 0, false);
         record.add(new Send(accepted().span(), "", 200, List.of(unknown)));

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "retention", description = "Show or change how long events and sealed windows are kept.")
+@Command(name = "retention", description = "Show or change how long events, identities and sealed windows are kept.")
 public final class RetentionCommand extends ClusterCommand {
     private static final String FOR_EVER = "forever";
 
@@ -28,6 +28,12 @@ public final class RetentionCommand extends ClusterCommand {
             description = "How long a window is kept once sealed: 1m=35d, 1h=forever. Older ones are deleted.")
     private Map<Duration, String> windows = new LinkedHashMap<>();
 
+    @Option(
+            names = "--remember",
+            paramLabel = "TIME",
+            description = "How long identities are remembered, as room allows. Never less than lateness.")
+    private @Nullable Duration remember;
+
     @Override
     public Integer call() {
         Map<Long, Long> windowsS = new TreeMap<>();
@@ -35,11 +41,16 @@ public final class RetentionCommand extends ClusterCommand {
         Operator operator = connect();
         Status status = operator.status();
         Retention retention = status.retention();
-        if (log != null || !windowsS.isEmpty()) {
-            Outcome outcome = operator.execute(new SetRetention(log == null ? null : log.toSeconds(), windowsS));
+        if (log != null || remember != null || !windowsS.isEmpty()) {
+            Outcome outcome = operator.execute(new SetRetention(
+                    log == null ? null : log.toSeconds(), windowsS, remember == null ? null : remember.toSeconds()));
             retention = Operator.convert(outcome.reply(), Retention.class);
         }
         Table table = new Table("DATA", "KEPT").row("event log", Durations.format(retention.logS()));
+        table.row(
+                "identities",
+                Durations.format(
+                        Math.max(retention.rememberS(), status.settings().latenessS())));
         for (long sizeS : status.settings().windowsS()) {
             Long keptS = retention.windowsS().get(sizeS);
             table.row(

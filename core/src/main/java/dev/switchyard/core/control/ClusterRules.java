@@ -108,14 +108,18 @@ final class ClusterRules {
         Map<Long, Long> windowsS = new TreeMap<>(before.windowsS());
         windowsS.putAll(change.windowsS());
         windowsS.values().removeIf(keptS -> keptS == 0);
-        Retention retention = new Retention(Objects.requireNonNullElse(change.logS(), before.logS()), windowsS);
+        Retention retention = new Retention(
+                Objects.requireNonNullElse(change.logS(), before.logS()),
+                windowsS,
+                Objects.requireNonNullElse(change.rememberS(), before.rememberS()));
         String detail = "the log is kept for " + Durations.format(retention.logS())
                 + state.settings.windowsS().stream()
                         .map(sizeS -> ", " + Durations.format(sizeS) + " windows for "
                                 + Optional.ofNullable(windowsS.get(sizeS))
                                         .map(Durations::format)
                                         .orElse("ever"))
-                        .collect(Collectors.joining());
+                        .collect(Collectors.joining())
+                + (change.rememberS() == null ? "" : ", identities for " + Durations.format(retention.rememberS()));
         if (!retention.equals(before)) {
             state.config = state.config.withRetention(retention);
             state.note(actor, "set_retention", detail, null);

@@ -175,9 +175,16 @@ public sealed interface Command {
      *
      * @param windowsS by window size, how long a sealed window is kept; 0 for ever
      */
-    record SetRetention(@Nullable Long logS, Map<Long, Long> windowsS) implements Command {
+    record SetRetention(
+            @Nullable Long logS,
+            Map<Long, Long> windowsS,
+            @Nullable Long rememberS) implements Command {
         public SetRetention {
             windowsS = Objects.requireNonNullElse(windowsS, Map.of());
+        }
+
+        public SetRetention(@Nullable Long logS, Map<Long, Long> windowsS) {
+            this(logS, windowsS, null);
         }
     }
 }

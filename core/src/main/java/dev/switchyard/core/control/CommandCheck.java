@@ -83,6 +83,7 @@ public final class CommandCheck {
                     after.seconds() >= 5 && after.seconds() <= MAX_SPAN_S, "the delay must be from 5s to 100 years");
         } else if (command instanceof Command.SetRetention retention) {
             span("the log's retention", Objects.requireNonNullElse(retention.logS(), 0L));
+            span("the time to remember identities", Objects.requireNonNullElse(retention.rememberS(), 0L));
             retention.windowsS().forEach((sizeS, keptS) -> {
                 Refusal.unless(
                         settings.windowsS().contains(sizeS),

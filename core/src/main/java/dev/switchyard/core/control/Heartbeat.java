@@ -69,36 +69,6 @@ public record Heartbeat(
                 && replicas.stream().noneMatch(replica -> replica.leading() || node.equals(replica.leader()));
     }
 
-    /** Of a node that has lost no identity. */
-    Heartbeat(
-            Member member,
-            long wallMs,
-            long configRevision,
-            List<ReplicaStatus> replicas,
-            List<WorkerReport> workers,
-            boolean diskLow,
-            @Nullable Memory memory,
-            @Nullable Strain strain,
-            boolean warmingUp,
-            List<String> limitsReached,
-            @Nullable Long witnessedMs,
-            @Nullable Instant certificateExpires) {
-        this(
-                member,
-                wallMs,
-                configRevision,
-                replicas,
-                workers,
-                diskLow,
-                memory,
-                Remembered.ALL,
-                strain,
-                warmingUp,
-                limitsReached,
-                witnessedMs,
-                certificateExpires);
-    }
-
     /** Of a node with room. */
     public Heartbeat(
             Member member,

@@ -231,6 +231,7 @@ final class Rig {
                                 workers(name),
                                 lowDisks.contains(name),
                                 memories.getOrDefault(name, Heartbeat.Memory.SPARE),
+                                Heartbeat.Remembered.ALL,
                                 strains.get(name),
                                 warmingUp.contains(name),
                                 List.of(),

@@ -13,14 +13,4 @@ public record Vitals(
         Heartbeat.Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
-        @Nullable Instant certificateExpires) {
-    Vitals(
-            boolean diskLow,
-            Heartbeat.Memory memory,
-            Heartbeat.Strain strain,
-            boolean warmingUp,
-            List<String> limitsReached,
-            @Nullable Instant certificateExpires) {
-        this(diskLow, memory, Heartbeat.Remembered.ALL, strain, warmingUp, limitsReached, certificateExpires);
-    }
-}
+        @Nullable Instant certificateExpires) {}

@@ -147,7 +147,13 @@ class ControlPlaneTest {
                 () -> 0,
                 List::of,
                 () -> new Vitals(
-                        false, Heartbeat.Memory.SPARE, new Heartbeat.Strain(0, false, false), false, List.of(), null));
+                        false,
+                        Heartbeat.Memory.SPARE,
+                        Heartbeat.Remembered.ALL,
+                        new Heartbeat.Strain(0, false, false),
+                        false,
+                        List.of(),
+                        null));
         plane.start(new Host());
         return plane;
     }
