@@ -138,11 +138,13 @@ public final class LedgerState {
         List<Commit> chunks = cursors.stage(chunk);
         List<Checked> shares = new ArrayList<>();
         for (Commit each : chunks) {
+            if (!each.applies()) {
+                refuse(chunk, "its rows are malformed");
+                return;
+            }
             for (Commit.Block block : each.blocks()) {
                 if (!divide(each, block, shares)) {
-                    refusedCommits++;
-                    alarm.accept("refused the commit of " + chunk.lane() + " for partition " + chunk.partition()
-                            + " at " + Instant.ofEpochSecond(chunk.toS()) + ": it has rows that are not its own");
+                    refuse(chunk, "it has rows that are not its own");
                     return;
                 }
             }
@@ -151,6 +153,13 @@ public final class LedgerState {
             shares.forEach(share -> add(chunk, share));
             cursors.move(chunk.partition(), chunk.toS());
         }
+    }
+
+    /** The lane's cursor stays, so its worker makes the commit again. */
+    private void refuse(Commit commit, String cause) {
+        refusedCommits++;
+        alarm.accept("refused the commit of " + commit.lane() + " for partition " + commit.partition() + " at "
+                + Instant.ofEpochSecond(commit.toS()) + ": " + cause);
     }
 
     /** Gives each row to the windows in which the lane has its bucket. Returns false if some row has none. */
