@@ -6,10 +6,10 @@ import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.RowSpace;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.simulator.node.MemorySealedStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +52,8 @@ class MalformedCommitsTest {
 
     private static Commit cutShort(Commit whole) {
         Commit.Block block = whole.blocks().get(0);
-        Bytes rows = new Bytes(block.rows().array(), block.rows().offset(), block.rows().length() - 1);
+        Bytes rows = new Bytes(
+                block.rows().array(), block.rows().offset(), block.rows().length() - 1);
         return new Commit(
                 whole.lane(),
                 whole.partition(),

@@ -1,9 +1,11 @@
 package dev.switchyard.core.worker;
 
 import dev.switchyard.core.block.Names;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Encoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -87,20 +89,33 @@ final class Tally {
         Names from = names;
         for (int series = 0; from != null && 2 * series < cells.length; series++) {
             if (count(series) > 0) {
-                stateOf(series)
-                        .write(commit.row(windowStartS).putRaw(from.array(), from.offset(series), from.length(series)));
+                write(from, series, commit.row(windowStartS));
             }
         }
         byName.forEach(row -> byName.write(row, commit.row(windowStartS)));
+    }
+
+    private void write(Names from, int series, Encoder out) {
+        if (withoutValue(series) == 0) {
+            RowReader.write(out, from.array(), from.offset(series), from.length(series), count(series), sum(series));
+        } else {
+            stateOf(series).write(out.putRaw(from.array(), from.offset(series), from.length(series)));
+        }
     }
 
     private long count(int series) {
         return cells[2 * series] >>> COUNT_SHIFT;
     }
 
+    private long withoutValue(int series) {
+        return (cells[2 * series] & (ONE - 1)) >>> SCALE_BITS;
+    }
+
+    private Amount sum(int series) {
+        return new Amount().set(cells[2 * series + 1], (int) (cells[2 * series] & SCALE_MASK));
+    }
+
     private RowState stateOf(int series) {
-        long head = cells[2 * series];
-        Amount sum = state.amount().set(cells[2 * series + 1], (int) (head & SCALE_MASK));
-        return state.set(count(series), sum).withoutValue((head & (ONE - 1)) >>> SCALE_BITS);
+        return state.set(count(series), sum(series)).withoutValue(withoutValue(series));
     }
 }
