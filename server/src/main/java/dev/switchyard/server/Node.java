@@ -17,6 +17,7 @@ import dev.switchyard.server.http.AdjustedRowsRoute;
 import dev.switchyard.server.http.AdjustmentsRoute;
 import dev.switchyard.server.http.HttpApi;
 import dev.switchyard.server.http.Route;
+import dev.switchyard.server.http.RowReads;
 import dev.switchyard.server.ingest.Ingest;
 import dev.switchyard.server.ingest.LeaderCaller;
 import dev.switchyard.server.ingest.refused.LateBilling;
@@ -39,6 +40,7 @@ import dev.switchyard.server.runtime.NativeLibraries;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
+import dev.switchyard.storage.DiskRowFiles;
 import dev.switchyard.storage.identity.Allowance;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.NodeTls;
@@ -193,8 +195,19 @@ public final class Node implements AutoCloseable {
         workers.start(control, () -> !Heartbeat.onlyCatchesUp(config.self().name(), statuses.get()), sender::refresh);
         keep(new FinalityProbe(ledger, settings, metrics, wall));
         clientPort.listen(config.bindHost(), port + 1);
+        DiskRowFiles replyFiles = keep(new DiskRowFiles(config.data().resolve("replies"), null, Loop::nowMs));
+        watcher.every(1000, replyFiles::sweep);
+        RowReads reads = keep(new RowReads(ledger, replyFiles, budget.account(MemoryBudget.Use.REPLIES)));
         HttpApi.Services services = new HttpApi.Services(
-                settings, control, ledger, ingest.gateway(), ingest.refusals()::keepInvalid, control, metrics, budget);
+                settings,
+                control,
+                ledger,
+                reads,
+                ingest.gateway(),
+                ingest.refusals()::keepInvalid,
+                control,
+                metrics,
+                budget);
         List<Route> routes = new ArrayList<>(List.of(audits.route()));
         routes.add(AdjustmentsRoute.of(ledger.adjustments(), readers.prompt()));
         routes.add(keep(new RestateRoute(settings, control, ledger, caller, readers.bulk()))
@@ -202,7 +215,7 @@ public final class Node implements AutoCloseable {
         routes.add(new LateBilling(ingest.refusals(), ingest.gateway()).route());
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes());
-        routes.add(new AdjustedRowsRoute(ledger, config.charter().settings()).route());
+        routes.add(new AdjustedRowsRoute(ledger, config.charter().settings()).route(reads));
         keep(new HttpApi(clientNetwork.loops(), tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port);
     }

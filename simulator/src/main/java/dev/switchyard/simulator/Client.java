@@ -8,6 +8,7 @@ import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.ledger.WindowScan;
 import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.EventReader;
@@ -148,10 +149,10 @@ final class Client {
             return;
         }
         List<WindowRows> parts = new ArrayList<>();
-        var question = new LedgerReplica.Question<List<Supplier<WindowRows>>>(
+        var question = new LedgerReplica.Question<List<Supplier<WindowScan>>>(
                 null, reads -> true, reads -> reads.shardRowsLater(List.of(AsOf.of(header)), rows));
-        Consumer<List<Supplier<WindowRows>>> gather = part -> {
-            part.forEach(later -> parts.add(later.get()));
+        Consumer<List<Supplier<WindowScan>>> gather = part -> {
+            part.forEach(later -> parts.add(later.get().whole()));
             if (parts.size() == shards.size()) {
                 whole.accept(root.withParts(parts));
             }

@@ -5,6 +5,7 @@ import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.spill.RowsGoneException;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
@@ -71,17 +72,26 @@ final class Archive {
      * A sealed window.
      *
      * @param ifEmpty its header if it has no rows
-     * @param tenant null for all
      */
-    WindowRows read(WindowHeader ifEmpty, Origin origin, @Nullable String tenant, boolean traced) {
+    WindowScan read(WindowHeader ifEmpty, Origin origin, Selection wanted, boolean traced) {
         Window window = ifEmpty.window();
         WindowHeader stored = header(window, traced);
-        List<Bytes> blocks = stored == null
-                ? List.of()
-                : Selection.of(tenant).from(store.rows(window)).toList();
-        return isExpired(window)
-                ? new WindowRows(window, null, true, origin, List.of())
-                : new WindowRows(window, stored == null ? ifEmpty : stored, false, origin, blocks);
+        if (isExpired(window)) {
+            return new WindowScan(new WindowRows(window, null, true, origin, List.of()), Source.empty());
+        }
+        Source<Bytes> blocks = stored == null
+                ? Source.empty()
+                : wanted.from(store.rows(window)).then(() -> stillKept(window));
+        return new WindowScan(
+                new WindowRows(window, stored == null ? ifEmpty : stored, false, origin, List.of()), blocks);
+    }
+
+    /** Comes after a window's last row, since some may have been deleted before they were read. */
+    private Source<Bytes> stillKept(Window window) {
+        if (isExpired(window)) {
+            throw new RowsGoneException(window + " expired while it was read");
+        }
+        return Source.empty();
     }
 
     List<WindowHeader> headersAfter(long position, int limit) {

@@ -73,7 +73,7 @@ public final class LedgerReads {
 
     /** A null tenant means all. */
     public WindowRows window(Window window, @Nullable String tenant) {
-        return windowLater(window, Selection.of(tenant), true).get();
+        return windowLater(window, Selection.of(tenant), true).get().whole();
     }
 
     /**
@@ -81,26 +81,22 @@ public final class LedgerReads {
      *
      * @param traced false if the ticks of its amendments may be left out; they are most of a month's read
      */
-    public Supplier<WindowRows> windowLater(Window window, Selection rows, boolean traced) {
-        return narrowed(book.read(window, rows.tenant(), traced), rows);
-    }
-
-    private static Supplier<WindowRows> narrowed(Supplier<WindowRows> read, Selection rows) {
-        return () -> read.get().narrowedTo(rows.buckets());
+    public Supplier<WindowScan> windowLater(Window window, Selection rows, boolean traced) {
+        return book.read(window, rows, traced);
     }
 
     /**
      * A shard's rows of windows as the root has shown them, for any thread to get. None if this replica is before or past
      * one of those states, in which case the reader starts again at the root.
      */
-    public List<Supplier<WindowRows>> shardRowsLater(List<AsOf> windows, Selection rows) {
-        List<Supplier<WindowRows>> found = new ArrayList<>();
+    public List<Supplier<WindowScan>> shardRowsLater(List<AsOf> windows, Selection rows) {
+        List<Supplier<WindowScan>> found = new ArrayList<>();
         for (AsOf wanted : windows) {
-            Supplier<WindowRows> read = book.readAsOf(wanted, rows.tenant());
+            Supplier<WindowScan> read = book.readAsOf(wanted, rows);
             if (read == null) {
                 return List.of();
             }
-            found.add(narrowed(read, rows));
+            found.add(read);
         }
         return found;
     }

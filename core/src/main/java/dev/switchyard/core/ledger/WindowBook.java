@@ -6,6 +6,7 @@ import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.spill.RunSet;
+import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
@@ -209,31 +210,30 @@ final class WindowBook {
     }
 
     /** Takes what can still change now. The result reads the disk or encodes the rows, on any thread. */
-    Supplier<WindowRows> read(Window window, @Nullable String tenant, boolean traced) {
+    Supplier<WindowScan> read(Window window, Selection wanted, boolean traced) {
         Origin origin = restoration.origin(window);
         if (!isFinal(window)) {
             WindowRows pending = new WindowRows(window, null, false, origin, List.of());
-            return () -> pending;
+            return () -> new WindowScan(pending, Source.empty());
         }
         LiveWindow held = live.get(window);
         WindowHeader header = finalHeader(window, held);
         if (header.sealed()) {
-            return () -> archive.read(header, origin, tenant, traced);
+            return () -> archive.read(header, origin, wanted, traced);
         }
         Rows rows = held == null ? RunSet.NONE : held.rows();
-        return () -> new WindowRows(
-                window, header, false, origin, Selection.of(tenant).from(rows).toList());
+        return () -> new WindowScan(new WindowRows(window, header, false, origin, List.of()), wanted.from(rows));
     }
 
     /** On a shard: as {@link #read}, for a state that the root has shown. Null if this replica is before it or past it. */
     @Nullable
-    Supplier<WindowRows> readAsOf(AsOf wanted, @Nullable String tenant) {
+    Supplier<WindowScan> readAsOf(AsOf wanted, Selection selection) {
         Window window = wanted.window();
         long throughS = wanted.tickS();
         LiveWindow held = live.get(window);
         if (held == null && isSealed(window)) {
             boolean same = wanted.sealed() || !isAmendedAfter(archive.header(window, false), throughS);
-            return same ? read(window, tenant, false) : null;
+            return same ? read(window, selection, false) : null;
         }
         if (restoration.hides(window)
                 || !progress.hasRowsHere(window, throughS)
@@ -241,8 +241,7 @@ final class WindowBook {
             return null;
         }
         Rows rows = held == null ? RunSet.NONE : held.rowsThrough(throughS);
-        return () -> new WindowRows(
-                window, null, false, Origin.OWN, Selection.of(tenant).from(rows).toList());
+        return () -> new WindowScan(new WindowRows(window, null, false, Origin.OWN, List.of()), selection.from(rows));
     }
 
     private static boolean isAmendedAfter(@Nullable WindowHeader header, long tickS) {

@@ -1,6 +1,5 @@
 package dev.switchyard.core.ledger;
 
-import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -27,16 +26,6 @@ public record WindowRows(
     /** Whether the window has visible rows, here or in shards. */
     public boolean hasRows() {
         return header != null && header.position() > 0;
-    }
-
-    /** Null means all. */
-    public WindowRows narrowedTo(@Nullable BucketSet buckets) {
-        return buckets == null
-                ? this
-                : withBlocks(blocks.stream()
-                        .map(block -> new Share(block, buckets).own())
-                        .filter(block -> !block.isEmpty())
-                        .toList());
     }
 
     private WindowRows withBlocks(List<Bytes> others) {

@@ -14,12 +14,19 @@ public final class RowSorter implements AutoCloseable {
     private static final int FAN_IN = 48;
 
     private final RowFiles files;
+    private final boolean spills;
     private final Map<Integer, List<Bytes>> buffered = new TreeMap<>();
     private final List<Run> runs = new ArrayList<>();
     private long bufferedBytes;
     private int mergedRuns;
 
     public RowSorter(RowFiles files) {
+        this(files, true);
+    }
+
+    /** @param spills false if the caller bounds the rows itself, and must not wait for the disk */
+    public RowSorter(RowFiles files, boolean spills) {
+        this.spills = spills;
         this.files = files;
     }
 
@@ -27,7 +34,7 @@ public final class RowSorter implements AutoCloseable {
         Page.cut(block, BUFFER_BYTES / 2).forEach(piece -> {
             buffered.computeIfAbsent(group, first -> new ArrayList<>()).add(Bytes.of(piece.copy()));
             bufferedBytes += GROUP_BYTES + piece.length();
-            if (bufferedBytes >= BUFFER_BYTES) {
+            if (spills && bufferedBytes >= BUFFER_BYTES) {
                 spill();
             }
         });
@@ -61,14 +68,16 @@ public final class RowSorter implements AutoCloseable {
 
     /** After the last row: sorted pages, in order of group. */
     public Source<Page> pages() {
-        List<Source<Page>> sources = new ArrayList<>(List.of(sortBuffer()));
-        runs.forEach(run -> sources.add(run.everyPage()));
-        return PageMerge.of(sources);
+        if (runs.isEmpty()) {
+            return sortBuffer();
+        }
+        spill();
+        return PageMerge.of(runs.stream().map(Run::everyPage).toList());
     }
 
     /** About what it holds while its pages are read. */
     public long memoryBytes() {
-        return 2 * bufferedBytes
+        return 3 * bufferedBytes
                 + runs.stream()
                         .mapToLong(run -> 3L * Page.BYTES + run.indexBytes())
                         .sum();

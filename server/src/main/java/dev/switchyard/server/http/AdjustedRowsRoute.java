@@ -1,17 +1,17 @@
 package dev.switchyard.server.http;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.ledger.WindowView;
-import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.RowSorter;
+import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
-import java.time.Duration;
+import dev.switchyard.server.ledger.WindowRead;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,24 +20,23 @@ import java.util.concurrent.CompletableFuture;
  * form. Unlike JSON, that merges for every aggregate.
  */
 public final class AdjustedRowsRoute {
-    /** A reply is held whole, so it covers a sixteenth of a window at most. */
+    /** Its adjustments are held whole, so a reply covers a sixteenth of a window at most. */
     private static final int MAX_BUCKETS = 256;
 
     private final RemoteLedger ledger;
     private final Settings settings;
-    private final Turns turns = new Turns();
 
     public AdjustedRowsRoute(RemoteLedger ledger, Settings settings) {
         this.ledger = ledger;
         this.settings = settings;
     }
 
-    public Route route() {
-        return Route.get("/v1/windows/{size}/{start}/adjusted-rows", Access.READ, this::read)
+    public Route route(RowReads reads) {
+        return Route.get("/v1/windows/{size}/{start}/adjusted-rows", Access.READ, request -> read(request, reads))
                 .withQuery("tenant", "buckets");
     }
 
-    private CompletableFuture<Response> read(Request request) {
+    private CompletableFuture<Response> read(Request request, RowReads reads) {
         Window window = request.window(settings);
         BucketSet buckets = WindowRoutes.buckets(request.optional("buckets"));
         Selection rows = new Selection(request.visibleTenant(), buckets);
@@ -45,27 +44,41 @@ public final class AdjustedRowsRoute {
             throw Problem.badRequest("give a 'tenant', or a range of up to " + MAX_BUCKETS + " 'buckets'");
         }
         RemoteAdjustments.Span span = new RemoteAdjustments.Span(window, window.endS(), rows, 0, Long.MAX_VALUE);
-        return turns.run(() -> ledger.window(window, rows, Duration.ZERO)
-                .thenCombineAsync(
-                        ledger.adjustments().blocks(span),
-                        (view, blocks) -> render(
-                                view,
-                                blocks.orElseThrow(
-                                        () -> new Problem(413, "too many adjustments: ask for fewer buckets")))));
+        return ledger.adjustments()
+                .blocks(span)
+                .thenCompose(blocks -> reads.answer(
+                        request,
+                        () -> new Query(
+                                window,
+                                rows,
+                                new AdjustedRows(blocks.orElseThrow(
+                                        () -> new Problem(413, "too many adjustments: ask for fewer buckets"))))));
     }
 
-    private static Response render(WindowView view, List<AdjustmentBlock> adjustments) {
-        WindowHeader header = WindowReply.headerOf(view, false);
-        if (header == null || !header.sealed()) {
-            throw new Problem(409, "the window " + view.window() + " is not sealed");
+    private record Query(Window first, Selection rows, AdjustedRows adjusted) implements RowReads.Query {
+        @Override
+        public int count() {
+            return 1;
         }
-        Bytes rows = view.totals().rows().block();
-        if (!adjustments.isEmpty()) {
-            RowTable table = new RowTable();
-            table.addAll(rows);
-            adjustments.forEach(block -> table.addAll(block.rows()));
-            rows = table.encode();
+
+        @Override
+        public String contentType() {
+            return "application/octet-stream";
         }
-        return Response.of(200, "application/octet-stream", rows);
+
+        @Override
+        public void sort(int window, Bytes block, RowSorter sorter) {
+            sorter.add(0, adjusted.unchanged(block));
+        }
+
+        @Override
+        public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
+            WindowHeader header = WindowReply.headerOf(windows.get(0).rows(), false);
+            if (header == null || !header.sealed()) {
+                throw new Problem(409, "the window " + first + " is not sealed");
+            }
+            sorted.add(0, adjusted.changed());
+            return sorted.pages().map(Page::rows);
+        }
     }
 }

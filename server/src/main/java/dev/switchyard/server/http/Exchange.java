@@ -1,6 +1,7 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.transport.Futures;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -67,6 +68,11 @@ final class Exchange {
         return routePath().equals(EventsRoute.PATH);
     }
 
+    /** The name of its token. */
+    String reader() {
+        return match == null ? "" : match.grant().name();
+    }
+
     /** For metrics. */
     String routePath() {
         return match == null ? "none" : match.route().path();
@@ -124,6 +130,12 @@ final class Exchange {
         Throwable cause = Futures.cause(failure);
         if (cause instanceof Problem problem) {
             return problem.response();
+        }
+        if (cause instanceof RowSink.TooLarge) {
+            return new Problem(
+                            413,
+                            "the window has more rows than this call can hold in memory; use a node with a larger heap")
+                    .response();
         }
         String why = cause instanceof TimeoutException
                 ? "no answer in time"

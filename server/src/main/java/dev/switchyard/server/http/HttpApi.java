@@ -19,9 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP interface: ingest, reads, commands, metrics and the console. */
 public final class HttpApi implements AutoCloseable {
-    // Separate pools, so that reads go on while ingest is overloaded. A connection queues at most one task.
+    // Apart from the renderers, so that reads go on while ingest is overloaded. A connection queues at most one task.
     private final ExecutorService decoders = Pools.start("http-decode");
-    private final Readers renderers = Readers.start("http-render", Pools.THREADS);
     private final List<Route> routes = new ArrayList<>();
     private final HttpPort port;
 
@@ -30,6 +29,7 @@ public final class HttpApi implements AutoCloseable {
             Settings settings,
             ClusterLink link,
             LedgerClient ledger,
+            RowReads reads,
             Gateway gateway,
             InvalidEvents invalid,
             ControlClient control,
@@ -45,16 +45,23 @@ public final class HttpApi implements AutoCloseable {
     }
 
     HttpApi(EventLoopGroup loops, @Nullable SslContext tls, Services node, List<Route> moreRoutes, HttpLimits limits) {
+        Readers renderers = node.reads().renderers();
         routes.add(new EventsRoute(node, limits, decoders).route());
         routes.add(new UndecodableRoute(node).route());
-        routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers).routes());
-        routes.add(new UsageRoute(node.ledger(), node.settings(), renderers.prompt()).route());
+        routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers, node.reads()).routes());
+        routes.add(new UsageRoute(node.settings(), node.reads()).route());
         routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers.prompt()).routes());
         routes.addAll(new ControlRoutes(node.control(), renderers.prompt()).routes());
         routes.addAll(new MonitoringRoutes(node, renderers.prompt()).routes());
         routes.addAll(StaticRoutes.routes());
         routes.addAll(moreRoutes);
-        port = new HttpPort(loops, tls, new Router(routes, node.link()), limits, node.metrics());
+        port = new HttpPort(
+                loops,
+                tls,
+                new Router(routes, node.link()),
+                limits,
+                node.reads().room(),
+                node.metrics());
     }
 
     /** Returns the port, which is chosen freely if it is given as 0. */
@@ -70,6 +77,5 @@ public final class HttpApi implements AutoCloseable {
     public void close() {
         port.close();
         decoders.shutdownNow();
-        renderers.close();
     }
 }

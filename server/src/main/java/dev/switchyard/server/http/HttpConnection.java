@@ -1,7 +1,6 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.server.metrics.NodeMetrics;
-import dev.switchyard.transport.ByteBudget;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
@@ -33,7 +32,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final Router router;
     private final HttpLimits limits;
-    private final ByteBudget replies;
+    private final ReadLimiter replies;
     private final NodeMetrics metrics;
     private final EventLoopGroup ingestLoops;
     private final Deque<Object> waiting = new ArrayDeque<>(2);
@@ -45,7 +44,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private volatile long deadlineNs;
 
     HttpConnection(
-            Router router, HttpLimits limits, ByteBudget replies, NodeMetrics metrics, EventLoopGroup ingestLoops) {
+            Router router, HttpLimits limits, ReadLimiter replies, NodeMetrics metrics, EventLoopGroup ingestLoops) {
         this.ingestLoops = ingestLoops;
         this.router = router;
         this.limits = limits;
@@ -131,9 +130,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void reply(ChannelHandlerContext context, Exchange exchange, Response response) {
         exchange.release();
         boolean keepAlive = !exchange.isHopeless() && HttpUtil.isKeepAlive(exchange.head());
-        ReplyWriter writer = new ReplyWriter(context, response, replies, () -> allow(limits.stall()));
+        ReplyWriter writer = new ReplyWriter(context, exchange, response, replies, () -> allow(limits.stall()));
         metrics.countRequest(exchange.routePath(), writer.status());
-        writer.write(exchange.head(), keepAlive, () -> next(context));
+        writer.write(keepAlive, () -> next(context));
     }
 
     /** Before the body is read, so that a rush of new senders costs the first threads little more than handshakes. */

@@ -8,9 +8,8 @@ import java.time.Duration;
  * @param idle how long a connection may go without a complete request head
  * @param stall how long a body or a reply may make no progress
  * @param ingestBytes the bodies of {@code POST /v1/events} that are arriving or unanswered
- * @param replyBytes the large replies that clients have not yet read
  */
-record HttpLimits(Duration idle, Duration stall, int connections, long ingestBytes, long replyBytes) {
+record HttpLimits(Duration idle, Duration stall, int connections, long ingestBytes) {
     private static final long MIB = 1024 * 1024;
 
     static HttpLimits defaults() {
@@ -18,6 +17,6 @@ record HttpLimits(Duration idle, Duration stall, int connections, long ingestByt
         // More than a core gets through in a fraction of a second would only wait until its senders sent it again.
         long ingest = Math.min(share, 32 * MIB * Runtime.getRuntime().availableProcessors());
         // Longer than the idle time of common load balancers (60 s), so that they close first.
-        return new HttpLimits(Duration.ofSeconds(120), Duration.ofSeconds(30), 20_000, ingest, share);
+        return new HttpLimits(Duration.ofSeconds(120), Duration.ofSeconds(30), 20_000, ingest);
     }
 }

@@ -1,7 +1,6 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.server.metrics.NodeMetrics;
-import dev.switchyard.transport.ByteBudget;
 import dev.switchyard.transport.Network;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -45,8 +44,13 @@ final class HttpPort implements AutoCloseable {
     private final Map<EventLoop, Lobby> lobbies = new ConcurrentHashMap<>();
     private final ServerBootstrap bootstrap;
 
-    HttpPort(EventLoopGroup loops, @Nullable SslContext tls, Router router, HttpLimits limits, NodeMetrics metrics) {
-        ByteBudget replies = new ByteBudget(limits.replyBytes());
+    HttpPort(
+            EventLoopGroup loops,
+            @Nullable SslContext tls,
+            Router router,
+            HttpLimits limits,
+            ReadLimiter replies,
+            NodeMetrics metrics) {
         HttpDecoderConfig decoding = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)

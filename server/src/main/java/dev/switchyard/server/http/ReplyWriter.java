@@ -1,7 +1,6 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.transport.ByteBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,28 +15,36 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes one reply a slice at a time, so that copying and encrypting a large one never holds the network thread. */
 final class ReplyWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplyWriter.class);
     private static final int SLICE_BYTES = 256 * 1024;
-    /** Larger than the verdicts of any batch of valid events, which must not be replaced once they are known. */
-    private static final int LARGE_BYTES = 4 * 1024 * 1024;
+    /** A socket's buffer takes about this much at once. */
+    private static final int LARGE_BYTES = 512 * 1024;
 
     private final ChannelHandlerContext context;
+    private final HttpRequest request;
     private final Response response;
-    private final ByteBudget budget;
-    private final long heldBytes;
+    private final Runnable release;
     private final Runnable onProgress;
 
-    ReplyWriter(ChannelHandlerContext context, Response wanted, ByteBudget budget, Runnable onProgress) {
+    ReplyWriter(
+            ChannelHandlerContext context, Exchange exchange, Response wanted, ReadLimiter room, Runnable onProgress) {
         this.context = context;
-        this.budget = budget;
         this.onProgress = onProgress;
-        long needed =
-                wanted.body().length() > LARGE_BYTES ? Math.min(wanted.body().length(), budget.capacity()) : 0;
-        boolean fits = needed == 0 || budget.tryTake(needed);
-        heldBytes = fits ? needed : 0;
-        response = fits ? wanted : new Problem(429, "too many large replies are waiting to be read").response();
+        request = exchange.head();
+        // What a POST has done must be told, so its reply is never replaced.
+        boolean large =
+                wanted.body().length() > LARGE_BYTES && !request.method().equals(HttpMethod.POST);
+        Runnable held = wanted.rest() != null
+                ? wanted.rest().release()
+                : large ? room.tryTake(exchange.reader(), wanted.body().length()) : () -> {};
+        release = held == null ? () -> {} : held;
+        response = held == null ? room.refusal(exchange.reader()).response() : wanted;
     }
 
     int status() {
@@ -45,11 +52,18 @@ final class ReplyWriter {
     }
 
     /** Runs {@code then} once all is written, unless the connection is closed. */
-    void write(HttpRequest request, boolean keepAlive, Runnable then) {
+    void write(boolean keepAliveWanted, Runnable then) {
+        // HTTP/1.0 has no chunks, and learns of the end by the close.
+        boolean hasChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+        boolean keepAlive = keepAliveWanted && (response.rest() == null || hasChunks);
         HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status()));
-        head.headers()
-                .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length());
+        head.headers().add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+        if (response.rest() == null) {
+            head.headers()
+                    .addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length());
+        } else if (hasChunks && !isHead()) {
+            HttpUtil.setTransferEncodingChunked(head, true);
+        }
         if (!request.method().equals(HttpMethod.POST)) {
             // A cache between a reader and the cluster could make a window's version go backwards.
             head.headers().add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
@@ -62,28 +76,50 @@ final class ReplyWriter {
         HttpUtil.setKeepAlive(head.headers(), keepAlive ? request.protocolVersion() : HttpVersion.HTTP_1_1, keepAlive);
         context.write(head, context.voidPromise());
         writeFrom(
-                request.method().equals(HttpMethod.HEAD) ? response.body().length() : 0,
+                isHead() ? Bytes.EMPTY : response.body(),
+                isHead() ? null : response.rest(),
                 keepAlive ? then : context::close);
     }
 
-    private void writeFrom(int from, Runnable then) {
+    private boolean isHead() {
+        return request.method().equals(HttpMethod.HEAD);
+    }
+
+    private void writeFrom(Bytes part, @Nullable Streamed rest, Runnable then) {
         onProgress.run();
-        Bytes body = response.body();
-        int length = Math.min(SLICE_BYTES, body.length() - from);
-        boolean last = from + length == body.length();
-        ByteBuf slice = Unpooled.wrappedBuffer(body.array(), body.offset() + from, length);
+        int length = Math.min(SLICE_BYTES, part.length());
+        Bytes left = new Bytes(part.array(), part.offset() + length, part.length() - length);
+        boolean last = left.isEmpty() && rest == null;
+        ByteBuf slice = Unpooled.wrappedBuffer(part.array(), part.offset(), length);
         context.writeAndFlush(last ? new DefaultLastHttpContent(slice) : new DefaultHttpContent(slice))
                 .addListener(written -> {
-                    if (written.isSuccess() && !last) {
-                        context.executor().execute(() -> writeFrom(from + length, then));
-                        return;
-                    }
-                    budget.give(heldBytes);
-                    if (written.isSuccess()) {
-                        then.run();
+                    if (!written.isSuccess() || last) {
+                        end(written.isSuccess() ? then : context::close);
+                    } else if (rest != null && left.isEmpty()) {
+                        writeNext(rest, then);
                     } else {
-                        context.close();
+                        context.executor().execute(() -> writeFrom(left, rest, then));
                     }
                 });
+    }
+
+    /** A close without the last chunk tells the reader that the reply is not whole. */
+    private void writeNext(Streamed rest, Runnable then) {
+        rest.next()
+                .whenCompleteAsync(
+                        (part, failure) -> {
+                            if (failure == null) {
+                                writeFrom(part, part.isEmpty() ? null : rest, then);
+                            } else {
+                                LOG.warn("A reply broke off", failure);
+                                end(context::close);
+                            }
+                        },
+                        context.executor());
+    }
+
+    private void end(Runnable then) {
+        release.run();
+        then.run();
     }
 }

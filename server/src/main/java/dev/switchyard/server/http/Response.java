@@ -5,23 +5,33 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A whole reply. A 429 or 503 gets its {@code Retry-After} when it is written. */
-public record Response(int status, String contentType, Bytes body, Map<String, String> headers) {
+/**
+ * A reply. A 429 or 503 gets its {@code Retry-After} when it is written.
+ *
+ * @param rest null if the body is whole
+ */
+public record Response(
+        int status,
+        String contentType,
+        Bytes body,
+        Map<String, String> headers,
+        @Nullable Streamed rest) {
     static final String JSON = "application/json";
 
-    private static final ObjectMapper MAPPER = Json.MAPPER
-            .copy()
-            .registerModule(new SimpleModule()
-                    .addSerializer(BigDecimal.class, new SumSerializer())
-                    .addSerializer(Totals.class, new TotalsSerializer()));
+    static final ObjectMapper MAPPER =
+            Json.MAPPER.copy().registerModule(new SimpleModule().addSerializer(BigDecimal.class, new SumSerializer()));
+
+    public Response(int status, String contentType, Bytes body, Map<String, String> headers) {
+        this(status, contentType, body, headers, null);
+    }
 
     /** With status 200. Decimals become strings without an exponent, which no client can round by accident. */
     public static Response json(Object value) {

@@ -1,8 +1,7 @@
 package dev.switchyard.server.http;
 
+import dev.switchyard.core.ledger.Origin;
 import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Partitioner;
@@ -25,18 +24,17 @@ final class WindowRoutes {
     private static final String PATH = "/v1/windows/{size}/{start}";
 
     private static final Pattern BUCKET_RANGE = Pattern.compile("(\\d{1,4})-(\\d{1,4})");
-    private static final Response PENDING = Response.json(WindowReply.pending(null));
     private static final Response UNOPENED = Response.json(Map.of("status", "unopened"));
 
     private final LedgerClient ledger;
     private final Settings settings;
     private final Readers renderers;
-    /** A window of all tenants takes tens of megabytes while it is read and rendered. */
-    private final Turns wholeWindows = new Turns();
+    private final RowReads reads;
 
     private record Owners(String status, long epoch, Map<String, int[]> owners) {}
 
-    WindowRoutes(LedgerClient ledger, Settings settings, Readers renderers) {
+    WindowRoutes(LedgerClient ledger, Settings settings, Readers renderers, RowReads reads) {
+        this.reads = reads;
         this.ledger = ledger;
         this.settings = settings;
         this.renderers = renderers;
@@ -51,22 +49,16 @@ final class WindowRoutes {
     private CompletableFuture<Response> totals(Request request) {
         Window window = request.window(settings);
         Selection rows = new Selection(request.visibleTenant(), buckets(request.optional("buckets")));
-        boolean incomplete = request.flag("incomplete");
-        if (rows.tenant() != null) {
-            return ledger.window(window, rows, request.waitTime())
-                    .thenApplyAsync(view -> render(view, incomplete), renderers.prompt());
+        WindowQuery query = new WindowQuery(window, rows, request.flag("incomplete"));
+        Duration wait = request.waitTime();
+        if (rows.tenant() != null && wait.isZero()) {
+            return reads.answer(request, query);
         }
         // Waiting takes no turn, or a few long polls would hold up every other reader.
-        return ledger.window(window, Selection.NONE, request.waitTime())
-                .thenCompose(view -> WindowReply.headerOf(view, incomplete) == null
-                        ? CompletableFuture.completedFuture(PENDING)
-                        : wholeWindows.run(() -> ledger.window(window, rows, Duration.ZERO)
-                                .thenApplyAsync(whole -> render(whole, incomplete), renderers.bulk())));
-    }
-
-    private static Response render(WindowView view, boolean incomplete) {
-        WindowHeader header = WindowReply.headerOf(view, incomplete);
-        return header == null ? PENDING : Response.json(WindowReply.of(header, view.origin(), true, view.totals()));
+        return ledger.window(window, Selection.NONE, wait)
+                .thenCompose(view -> view.header() == null && !view.expired() && view.origin() != Origin.INCOMPLETE
+                        ? CompletableFuture.completedFuture(WindowQuery.PENDING)
+                        : reads.answer(request, query));
     }
 
     static @Nullable BucketSet buckets(@Nullable String range) {

@@ -13,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Linearizable reads of the ledger from any node. A future fails if the ledger cannot be sure in time. */
 public interface LedgerClient {
-    /** Waits up to {@code wait} for a pending window to turn final.  */
+    /** Waits up to {@code wait} for a pending window to turn final. It holds the rows in memory, and fails with {@link RowSink.TooLarge} if they are too many for that. */
     CompletableFuture<WindowView> window(Window window, Selection rows, Duration wait);
 
-    /** One tenant's rows in {@code count} consecutive windows. The headers may lack the ticks of their amendments. */
-    CompletableFuture<List<WindowView>> usage(String tenant, Window first, int count);
+    /** Any number of rows, of consecutive windows. If there are several, their headers may lack the ticks of amendments. */
+    CompletableFuture<List<WindowRead>> read(Window first, int count, Selection rows, RowSink sink);
 
     /** The epoch that fixed the window's owners; empty if it has not opened. */
     CompletableFuture<Optional<Epoch>> owners(Window window);

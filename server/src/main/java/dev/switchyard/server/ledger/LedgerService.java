@@ -6,7 +6,7 @@ import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.ShardReport;
-import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.ledger.WindowScan;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Decoder;
@@ -38,6 +38,7 @@ public final class LedgerService {
     private final Charter charter;
     private final Readers readers;
     private final RemoteLedger root;
+    private final PagedReplies pages = new PagedReplies();
     private final Map<GroupId, LedgerMachine> machines = new ConcurrentHashMap<>();
 
     /** The readers finish the answers that would hold up a group's thread. */
@@ -53,6 +54,7 @@ public final class LedgerService {
         serve(peerPort, LedgerWire.REPORT, in -> report(in.getJson(ShardReport.class)));
         serve(peerPort, LedgerWire.WINDOWS, in -> windows(in.getJson(WindowsQuery.class)));
         serve(peerPort, LedgerWire.SHARD_ROWS, in -> shardRows(in.getJson(RowsQuery.class)));
+        serve(peerPort, LedgerWire.NEXT_PAGE, in -> nextPage(in.getFixed()));
         serve(peerPort, LedgerWire.CHANGES, in -> changes(in.getJson(ChangesQuery.class)));
         serve(peerPort, LedgerWire.OWNERS, in -> owners(in.getJson(Window.class)));
         serve(peerPort, LedgerWire.TRAFFIC, in -> json(LedgerReads::traffic));
@@ -96,17 +98,18 @@ public final class LedgerService {
         return Question.of(reads -> Json.encode(reads.standing(report.shard()))).after(Offer.of(report));
     }
 
-    private static Question shardRows(RowsQuery query) {
+    private Question shardRows(RowsQuery query) {
         return Question.inTwoParts(
                         reads -> {
-                            List<Supplier<WindowRows>> rows = reads.shardRowsLater(query.windows(), query.rows());
-                            return () -> {
-                                Encoder out = new Encoder();
-                                return out.putList(rows, window -> window.get().write(out))
-                                        .bytes();
-                            };
+                            List<Supplier<WindowScan>> rows = reads.shardRowsLater(query.windows(), query.rows());
+                            return () -> pages.page(WindowItems.of(List.of(), rows), query.manyPages());
                         },
-                        threads -> threads.of(query.rows()))
+                        threads -> threads.of(query.manyPages()))
+                .settledIf(reads -> true);
+    }
+
+    private Question nextPage(long ticket) {
+        return Question.inTwoParts(reads -> () -> pages.next(ticket), Readers::bulk)
                 .settledIf(reads -> true);
     }
 
@@ -122,23 +125,23 @@ public final class LedgerService {
                 .after(Offer.of(in.getList(Commit::read)));
     }
 
-    private static Question windows(WindowsQuery query) {
+    private Question windows(WindowsQuery query) {
         List<Window> windows = LongStream.range(0, query.count())
                 .mapToObj(i -> new Window(
                         query.first().sizeS(),
                         query.first().startS() + i * query.first().sizeS()))
                 .toList();
-        Selection wanted = new Selection(query.tenant(), query.buckets());
+        Selection wanted = query.rows();
         return Question.inTwoParts(
                         reads -> {
                             List<Optional<Epoch>> owners =
                                     windows.stream().map(reads::owners).toList();
-                            List<Supplier<WindowRows>> rows = windows.stream()
+                            List<Supplier<WindowScan>> rows = windows.stream()
                                     .map(window -> reads.windowLater(window, wanted, query.count() == 1))
                                     .toList();
-                            return () -> LedgerWire.writeWindows(owners, rows);
+                            return () -> pages.page(WindowItems.of(owners, rows), query.manyPages());
                         },
-                        query.tenant() == null || windows.size() > 1 ? threads -> threads.of(wanted) : null)
+                        wanted.equals(Selection.NONE) ? null : threads -> threads.of(query.manyPages()))
                 .after(null)
                 .settledIf(reads -> windows.stream().allMatch(reads::isSealed))
                 .waitingFor(reads -> reads.isFinal(query.first()), query.waitMs());

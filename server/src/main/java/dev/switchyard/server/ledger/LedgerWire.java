@@ -2,20 +2,12 @@ package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.ledger.AsOf;
 import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.WindowRows;
-import dev.switchyard.core.timeline.BucketSet;
-import dev.switchyard.core.timeline.Epoch;
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Window;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The ledger's methods between nodes. Every request starts with the format. */
 final class LedgerWire {
@@ -38,7 +30,10 @@ final class LedgerWire {
 
     static final int REPORT = 49;
 
-    /** Answered by a list of rows, which is empty if the shard is out of step with what was asked. */
+    /** The rest of an answer to {@link #WINDOWS} or {@link #SHARD_ROWS}; see {@link PagedReplies}. */
+    static final int NEXT_PAGE = 89;
+
+    /** Answered by windows, of which there are none if the shard is out of step with what was asked. */
     static final int SHARD_ROWS = 51;
 
     /** A slice of adjustments, answered by its partition's cursor. */
@@ -49,14 +44,9 @@ final class LedgerWire {
     static final int ADJUSTMENT_CUT = 83;
     static final int ADJUSTMENT_FRAMES = 84;
 
-    record WindowsQuery(
-            Window first,
-            int count,
-            @Nullable String tenant,
-            @Nullable BucketSet buckets,
-            long waitMs) {}
+    record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages) {}
 
-    record RowsQuery(List<AsOf> windows, Selection rows) {}
+    record RowsQuery(List<AsOf> windows, Selection rows, boolean manyPages) {}
 
     record ChangesQuery(long afterPosition, int limit, long waitMs) {}
 
@@ -75,30 +65,5 @@ final class LedgerWire {
             throw new MalformedException("a ledger request has format " + format + ", which this release cannot read");
         }
         return format == FORMAT ? GroupId.LEDGER : GroupId.ledgerShard(in.getInt());
-    }
-
-    /** Each run of windows with one epoch spells it once. Its number is not enough: a restored window has another cluster's. */
-    static Bytes writeWindows(List<Optional<Epoch>> owners, List<Supplier<WindowRows>> rows) {
-        Encoder out = new Encoder();
-        for (int i = 0; i < rows.size(); i++) {
-            boolean changed =
-                    owners.get(i).isPresent() && (i == 0 || !owners.get(i).equals(owners.get(i - 1)));
-            out.putBoolean(changed);
-            if (changed) {
-                out.putJson(owners.get(i).orElseThrow());
-            }
-            rows.get(i).get().write(out);
-        }
-        return out.bytes();
-    }
-
-    static List<WindowRead> readWindows(Bytes reply) {
-        List<WindowRead> reads = new ArrayList<>();
-        Epoch owners = null;
-        for (Decoder in = new Decoder(reply); in.hasMore(); ) {
-            owners = in.getBoolean() ? in.getJson(Epoch.class) : owners;
-            reads.add(new WindowRead(WindowRows.read(in), owners));
-        }
-        return reads;
     }
 }

@@ -5,10 +5,9 @@ import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
-import dev.switchyard.core.ledger.Origin;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
@@ -18,7 +17,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -58,21 +59,28 @@ record RemoteBackups(LedgerCalls calls, Settings settings) {
 
     /** Leaves out a window that has expired meanwhile. */
     private CompletableFuture<Encoder> add(WindowHeader header, Encoder out) {
-        WindowRead sealed = new WindowRead(new WindowRows(header.window(), header, false, Origin.OWN, List.of()), null);
-        return new ShardRows(calls, settings)
-                .complete(() -> CompletableFuture.completedFuture(List.of(sealed)), Selection.ALL)
-                .thenApplyAsync(
-                        reads -> {
-                            WindowRows rows = reads.get(0).rows();
-                            if (!rows.expired()) {
-                                List<Bytes> inOrder = List.copyOf(new Sealed(header, rows.blocks())
-                                        .byBucket()
-                                        .values());
-                                BackupFormat.writeFrame(new Sealed(header, inOrder), out);
-                            }
-                            return out;
-                        },
-                        calls.decoders());
+        HeldRows sink = new HeldRows(Long.MAX_VALUE);
+        return new WindowFetch(calls, settings, Selection.ALL, sink)
+                .of(header.window(), 1, 0)
+                .thenApply(reads -> {
+                    if (!reads.get(0).rows().expired()) {
+                        Map<Integer, Encoder> byBucket = new TreeMap<>();
+                        for (Bytes block : sink.blocks()) {
+                            RowReader first = new RowReader(block);
+                            first.next();
+                            byBucket.computeIfAbsent(first.bucket(), bucket -> new Encoder())
+                                    .putRaw(block);
+                        }
+                        BackupFormat.writeFrame(
+                                new Sealed(
+                                        header,
+                                        byBucket.values().stream()
+                                                .map(Encoder::bytes)
+                                                .toList()),
+                                out);
+                    }
+                    return out;
+                });
     }
 
     /** Every group reads the whole backup and keeps its own part. The answer is that of the one furthest behind. */

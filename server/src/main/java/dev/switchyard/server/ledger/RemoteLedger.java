@@ -16,12 +16,10 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.LedgerWire.ChangesQuery;
-import dev.switchyard.server.ledger.LedgerWire.WindowsQuery;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.transport.GroupCaller;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -35,8 +33,9 @@ import java.util.stream.IntStream;
 public final class RemoteLedger implements LedgerClient {
     /** A long wait is cut into slices, so that one repeated at a new leader does not start over. */
     private static final long WAIT_SLICE_MS = 2_000;
-    /** Keeps one request from holding the ledger's thread. */
-    private static final int WINDOWS_AT_ONCE = 1_000;
+
+    /** Sorted, and as objects, they take several times as much. */
+    private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     private final Settings settings;
     private final Readers readers;
@@ -53,44 +52,26 @@ public final class RemoteLedger implements LedgerClient {
     public CompletableFuture<WindowView> window(Window window, Selection rows, Duration wait) {
         return waiting(
                 Loop.nowMs() + wait.toMillis(),
-                waitMs -> windows(window, 1, rows, waitMs).thenApply(views -> views.get(0)),
+                waitMs -> held(window, rows, waitMs),
                 view -> view.header() != null || view.expired());
     }
 
-    @Override
-    public CompletableFuture<List<WindowView>> usage(String tenant, Window first, int count) {
-        CompletableFuture<List<WindowView>> all = CompletableFuture.completedFuture(new ArrayList<>());
-        for (int done = 0; done < count; done += WINDOWS_AT_ONCE) {
-            Window from = new Window(first.sizeS(), first.startS() + done * first.sizeS());
-            int page = Math.min(WINDOWS_AT_ONCE, count - done);
-            all = all.thenCompose(
-                    views -> windows(from, page, Selection.of(tenant), 0).thenApply(more -> {
-                        views.addAll(more);
-                        return views;
-                    }));
-        }
-        return all;
+    private CompletableFuture<WindowView> held(Window window, Selection rows, long waitMs) {
+        HeldRows sink = new HeldRows(rows.equals(Selection.NONE) ? 0 : MAX_HELD_BYTES);
+        return fetch(rows, sink)
+                .of(window, 1, waitMs)
+                .thenApply(reads ->
+                        sink.with(reads.get(0).rows()).view(reads.get(0).owners()));
     }
 
-    private CompletableFuture<List<WindowView>> windows(Window first, int count, Selection rows, long waitMs) {
-        WindowsQuery query = new WindowsQuery(first, count, rows.tenant(), rows.buckets(), waitMs);
-        LedgerCalls reading = new LedgerCalls(calls.caller(), readers.of(rows));
-        return new ShardRows(reading, settings)
-                .complete(
-                        () -> reading.call(
-                                GroupId.LEDGER,
-                                LedgerWire.WINDOWS,
-                                out -> out.putJson(query),
-                                waitMs,
-                                LedgerWire::readWindows),
-                        rows)
-                .thenApplyAsync(
-                        // A leader of release 0.1.0 sends all buckets.
-                        reads -> reads.stream()
-                                .map(read ->
-                                        read.rows().narrowedTo(rows.buckets()).view(read.owners()))
-                                .toList(),
-                        rows.tenant() == null ? reading.decoders() : Runnable::run);
+    @Override
+    public CompletableFuture<List<WindowRead>> read(Window first, int count, Selection rows, RowSink sink) {
+        return fetch(rows, sink).of(first, count, 0);
+    }
+
+    private WindowFetch fetch(Selection rows, RowSink sink) {
+        return new WindowFetch(
+                new LedgerCalls(calls.caller(), readers.of(sink.takesManyPages())), settings, rows, sink);
     }
 
     @Override

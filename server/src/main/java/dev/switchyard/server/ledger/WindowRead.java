@@ -4,5 +4,5 @@ import dev.switchyard.core.ledger.WindowRows;
 import dev.switchyard.core.timeline.Epoch;
 import org.jspecify.annotations.Nullable;
 
-/** A window as the ledger's leader sent it. It has owners at least once it is final. */
-record WindowRead(WindowRows rows, @Nullable Epoch owners) {}
+/** A window as the ledger's leader sent it, but for its rows. It has owners at least once it is final. */
+public record WindowRead(WindowRows rows, @Nullable Epoch owners) {}

@@ -8,7 +8,7 @@ import java.util.concurrent.ExecutorService;
  * The threads that encode and decode answers.
  *
  * @param prompt for whatever the guard, a window's close, an operator or one tenant waits for
- * @param bulk for the rows of all tenants. On a busy core these give way to acks; see node-jvm.options.
+ * @param bulk for reads of many rows. On a busy core these give way to acks; see node-jvm.options.
  */
 public record Readers(ExecutorService prompt, ExecutorService bulk) implements AutoCloseable {
     public static Readers start(String name, int threads) {
@@ -18,7 +18,11 @@ public record Readers(ExecutorService prompt, ExecutorService bulk) implements A
     }
 
     public Executor of(Selection rows) {
-        return rows.tenant() == null ? bulk : prompt;
+        return of(rows.tenant() == null);
+    }
+
+    public Executor of(boolean large) {
+        return large ? bulk : prompt;
     }
 
     @Override

@@ -2,10 +2,15 @@ package dev.switchyard.server.http;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.Totals;
+import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
@@ -13,12 +18,15 @@ import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.ControlClient;
 import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.server.ledger.RowSink;
+import dev.switchyard.server.ledger.WindowRead;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.transport.Network;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +41,9 @@ final class FakeNode implements AutoCloseable {
 
     final Map<String, Function<Object[], Object>> answers = new ConcurrentHashMap<>();
     final HttpApi api;
+    final HeapFiles files = new HeapFiles();
+    final MemoryBudget memory = new MemoryBudget(64 << 20, System::currentTimeMillis);
+    final RowReads reads = new RowReads(fake(LedgerClient.class), files, memory.account(MemoryBudget.Use.REPLIES));
     final int port;
     final Network network = new Network(1);
 
@@ -42,12 +53,15 @@ final class FakeNode implements AutoCloseable {
         answers.put("timeline", call -> Timeline.EMPTY.withTick(LOG_TIME_S));
         answers.put(
                 "authenticate",
-                call -> call[0].equals("operator") ? new Grant("operator", Grant.Role.OPERATE, null) : null);
+                call -> call[0].toString().startsWith("operator")
+                        ? new Grant((String) call[0], Grant.Role.OPERATE, null)
+                        : null);
         judgeAs(false, Verdict.ACCEPTED);
         HttpApi.Services services = new HttpApi.Services(
                 SETTINGS,
                 fake(ClusterLink.class),
                 fake(LedgerClient.class),
+                reads,
                 fake(Gateway.class),
                 events -> CompletableFuture.completedFuture(null),
                 fake(ControlClient.class),
@@ -72,6 +86,33 @@ final class FakeNode implements AutoCloseable {
         return new Totals(List.of(rows.bytes()), Epoch.first("v1"));
     }
 
+    /** Reads of rows get these windows, as from the real ledger. */
+    void serveWindows(Function<Selection, List<WindowView>> windows) {
+        answers.put(
+                "window",
+                call -> CompletableFuture.completedFuture(
+                        windows.apply((Selection) call[1]).get(0)));
+        answers.put(
+                "read",
+                call -> CompletableFuture.supplyAsync(
+                        () -> pour(windows.apply((Selection) call[2]), (RowSink) call[3])));
+    }
+
+    private static List<WindowRead> pour(List<WindowView> views, RowSink sink) {
+        List<WindowRead> reads = new ArrayList<>();
+        for (WindowView view : views) {
+            Bytes block = view.totals().rows().block();
+            if (block.length() > sink.limitBytes()) {
+                throw new RowSink.TooLarge();
+            }
+            sink.add(reads.size(), block);
+            reads.add(new WindowRead(
+                    new WindowRows(view.window(), view.header(), view.expired(), view.origin(), List.of()),
+                    Epoch.first("v1")));
+        }
+        return reads;
+    }
+
     void answer(String method, Object value) {
         answers.put(method, call -> CompletableFuture.completedFuture(value));
     }
@@ -79,6 +120,7 @@ final class FakeNode implements AutoCloseable {
     @Override
     public void close() {
         api.close();
+        reads.close();
         network.close();
     }
 

@@ -41,7 +41,7 @@ class HttpPortTest {
 
     @AutoClose
     private final FakeNode node =
-            new FakeNode(new HttpLimits(Duration.ofMinutes(1), Duration.ofMinutes(1), 5000, 16 * MIB, 16 * MIB));
+            new FakeNode(new HttpLimits(Duration.ofMinutes(1), Duration.ofMinutes(1), 5000, 16 * MIB));
 
     @AutoClose
     private final RawClient client = new RawClient(node.port);
@@ -181,20 +181,15 @@ class HttpPortTest {
     }
 
     @Test
-    void aLargeReplyThatIsNotReadHoldsUpOnlyOtherLargeReplies() throws IOException {
+    void aLargeReplyThatIsNotReadHoldsUpOnlyItsOwnTokensLargeReplies() throws IOException {
         Window window = new Window(60, 0);
         Totals rows = FakeNode.totals(
-                IntStream.range(0, 200_000).mapToObj(i -> "tenant-with-a-long-name-" + i), BigDecimal.TEN);
+                IntStream.range(0, 400_000).mapToObj(i -> "tenant-with-a-long-name-" + i), BigDecimal.TEN);
         Selection firstBucket = new Selection(null, BucketSet.of(IntStream.of(0)));
         Totals few = FakeNode.totals(IntStream.range(0, 49).mapToObj(i -> "tenant-" + i), BigDecimal.TEN);
         WindowHeader header = new WindowHeader(window, 1, true, 960, 1, 1, List.of(), Map.of());
-        node.answers.put(
-                "window",
-                call -> CompletableFuture.completedFuture(new WindowView(
-                        window,
-                        header,
-                        false,
-                        Map.of(Selection.ALL, rows, firstBucket, few).get(call[1]))));
+        node.serveWindows(
+                wanted -> List.of(new WindowView(window, header, false, wanted.equals(firstBucket) ? few : rows)));
         assertThat(client.get("/v1/windows/" + window).json().get("totals")).hasSize(rows.size());
 
         try (RawClient sleeper = new RawClient(node.port)) {
@@ -207,6 +202,14 @@ class HttpPortTest {
                             .json()
                             .get("totals"))
                     .hasSize(49);
+            assertThat(node.memory.limitsReached()).singleElement().asString().contains("replies", "'operator'");
+            String another = head("GET /v1/windows/" + window).replace("Bearer operator", "Bearer operator-2");
+            assertThat(client.send(another).read().json().get("totals").findValuesAsText("tenant"))
+                    .hasSize(rows.size())
+                    .isSorted();
+        }
+        while (node.files.count() > 0 || node.reads.room().taken() > 0) {
+            Thread.onSpinWait(); // Until the node sees the connection close, and frees what it held.
         }
     }
 
@@ -230,7 +233,7 @@ class HttpPortTest {
     @Test
     void idleAndStalledConnectionsAreClosed() throws IOException {
         Duration brief = Duration.ofMillis(200);
-        try (FakeNode impatient = new FakeNode(new HttpLimits(brief, brief, 10, MIB, MIB))) {
+        try (FakeNode impatient = new FakeNode(new HttpLimits(brief, brief, 10, MIB))) {
             for (String sent : List.of("", "GET /heal", head(POST, "Content-Length: 10") + "{")) {
                 try (RawClient silent = new RawClient(impatient.port)) {
                     assertThat(silent.send(sent).isClosedByServer()).isTrue();

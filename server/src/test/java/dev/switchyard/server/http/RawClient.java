@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,6 +65,14 @@ final class RawClient implements AutoCloseable {
 
     Reply read() throws IOException {
         Reply head = readHead();
+        if (head.headers().containsKey("transfer-encoding")) {
+            ByteArrayOutputStream body = new ByteArrayOutputStream();
+            for (int size = -1; size != 0; line()) {
+                size = Integer.parseInt(line(), 16);
+                body.write(in.readNBytes(size));
+            }
+            return new Reply(head.status(), head.headers(), body.toString(UTF_8));
+        }
         int length = Integer.parseInt(head.headers().getOrDefault("content-length", "0"));
         return new Reply(head.status(), head.headers(), new String(in.readNBytes(length), UTF_8));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.control.Status;
+import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
@@ -85,8 +86,7 @@ class RoutesTest {
     @Test
     void anExpiredWindowIsNeitherPendingNorEmpty() throws IOException {
         WindowView expired = new WindowView(HOUR, null, true, Totals.NONE);
-        node.answer("window", expired);
-        node.answer("usage", List.of(expired));
+        node.serveWindows(rows -> List.of(expired));
 
         assertThat(client.get("/v1/windows/" + HOUR).status()).isEqualTo(410);
         assertThat(client.get(USAGE).status()).isEqualTo(410);
@@ -97,25 +97,37 @@ class RoutesTest {
         WindowHeader header = new WindowHeader(HOUR, 1, true, HOUR.endS(), 1, 1, List.of(), Map.of());
         WindowView done = new WindowView(HOUR, header, false, FakeNode.totals(Stream.of("t"), new BigDecimal("1E+3")));
 
-        node.answer("usage", List.of(done, done));
+        node.serveWindows(rows -> List.of(done, done));
         assertThat(client.get(USAGE).json().get("totals"))
                 .hasToString("[{\"meter\":\"m\",\"count\":4,\"sum\":\"2000\",\"without_value\":0}]");
 
-        node.answer("usage", List.of(done, new WindowView(HOUR, null, false, Totals.NONE)));
+        node.serveWindows(rows -> List.of(done, new WindowView(HOUR, null, false, Totals.NONE)));
         assertThat(client.get(USAGE).json().has("totals")).isFalse();
     }
 
     @Test
     void usageCoversTheWindowsThatStartInTheSpan() throws IOException {
         List<Object> asked = new CopyOnWriteArrayList<>();
-        node.answers.put("usage", call -> {
+        node.answers.put("read", call -> {
             asked.addAll(List.of(call));
             return CompletableFuture.completedFuture(List.of());
         });
 
-        client.get("/v1/tenants/a%2Fb+é/usage?window=60m&from=2027-01-04T14:30:00.001+05:30&to=2027-01-04T12:00:00Z");
+        client.get("/v1/tenants/a%2Fb+é/usage?window=60m&from=2027-01-04T15:30:00+05:30&to=2027-01-04T12:00:00Z");
 
-        assertThat(asked).containsExactly("a/b+é", HOUR, 2);
+        assertThat(asked).startsWith(HOUR, 2, Selection.of("a/b+é"));
+    }
+
+    @Test
+    void usageWithABoundThatIsNoBoundaryIsRefusedAndNamesTheNearest() throws IOException {
+        Reply month =
+                client.get("/v1/tenants/t/usage?window=1h&from=2027-01-01T00:00:00+05:30&to=2027-02-01T00:00:00Z");
+        assertThat(month.status()).isEqualTo(400);
+        assertThat(month.body()).contains("'from'", "2026-12-31T18:00:00Z and 2026-12-31T19:00:00Z");
+
+        Reply end = client.get("/v1/tenants/t/usage?window=1m&from=2027-01-04T08:28:00Z&to=2027-01-04T08:30:00.001Z");
+        assertThat(end.status()).isEqualTo(400);
+        assertThat(end.body()).contains("'to'", "2027-01-04T08:30:00Z and 2027-01-04T08:31:00Z");
     }
 
     @Test

@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +123,7 @@ public final class Referee {
             List<WindowRows> parts = settings.shardGroups().stream()
                     .flatMap(shard ->
                             groups.apply(shard).shardRowsLater(List.of(AsOf.of(header)), Selection.ALL).stream())
-                    .map(Supplier::get)
+                    .map(later -> later.get().whole())
                     .toList();
             Violation.unless(parts.size() == settings.ledgerShards(), "a shard cannot answer for %s", header);
             rows = rows.withParts(parts);

@@ -1,0 +1,48 @@
+package dev.switchyard.server.http;
+
+import dev.switchyard.core.ledger.Origin;
+import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.spill.PageCursor;
+import dev.switchyard.core.spill.RowSorter;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.server.ledger.WindowRead;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One tenant's windows, each in a group of its own, and their sum in the group after them. */
+record UsageQuery(Window first, int count, Selection rows, boolean incompleteWanted) implements RowReads.Query {
+    private record Overall(String status, boolean sealed) {}
+
+    @Override
+    public void sort(int window, Bytes block, RowSorter sorter) {
+        sorter.add(window, block);
+        sorter.add(count, block);
+    }
+
+    @Override
+    public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
+        boolean allFinal = true;
+        boolean allSealed = true;
+        for (WindowRead window : windows) {
+            WindowHeader header = WindowReply.headerOf(window.rows(), incompleteWanted);
+            allFinal &= header != null;
+            allSealed &= header != null && header.sealed();
+        }
+        boolean complete = windows.stream().noneMatch(window -> window.rows().origin() == Origin.INCOMPLETE);
+        Overall overall = new Overall(!allFinal ? "pending" : complete ? "final" : "incomplete", allSealed && complete);
+
+        JsonParts json = new JsonParts();
+        PageCursor groups = new PageCursor(sorted.pages());
+        Source<JsonParts.Step> fields = json.array(
+                "windows",
+                Source.<Integer>of(IntStream.range(0, windows.size()).boxed().toList())
+                        .flatMap(i -> WindowReply.steps(json, windows.get(i), false, groups.sorted(i))));
+        if (allFinal) {
+            fields = fields.then(() -> json.array("totals", json.meterTotals(groups.sorted(count))));
+        }
+        return json.parts(json.object(overall, fields));
+    }
+}
