@@ -1,29 +1,44 @@
 package dev.switchyard.cli.operate;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.control.Words;
 import dev.switchyard.core.ledger.Comparison;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "diff", description = "Show where a shadow's totals differ from the owner's, largest first.")
+@Command(
+        name = "diff",
+        description =
+                "Show where a candidate's totals differ from its base's: what the guard forbids first, then the largest.")
 public final class DiffCommand extends ClusterCommand {
     private static final int WINDOWS_SHOWN = 10;
+    private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(2);
 
-    @Parameters(paramLabel = "VERSION", arity = "0..1", description = "The version in shadow. Default: any.")
+    @Parameters(paramLabel = "VERSION", arity = "0..1", description = "The candidate or the base. Default: any.")
     private @Nullable String version;
 
     @Option(names = "--limit", paramLabel = "N", description = "How many differing rows to show. Default: 20.")
     private int limit = 20;
 
+    @Option(names = "--meter", paramLabel = "METER", description = "Show only this meter's rows.")
+    private @Nullable String meter;
+
+    @Option(names = "--tenant", paramLabel = "TENANT", description = "Show only this tenant's rows.")
+    private @Nullable String tenant;
+
     private record Reply(List<Comparison> comparisons) {}
+
+    private record Audited(List<Comparison.Difference> differences) {}
 
     @Override
     public Integer call() {
@@ -36,16 +51,43 @@ public final class DiffCommand extends ClusterCommand {
                         .noneMatch(known -> known.name().equals(version))) {
             throw Failure.refused(version + " is not deployed");
         }
-        JsonNode json =
-                operator.get("/v1/comparisons" + (version == null ? "" : "?version=" + ClusterApi.escape(version)));
-        return out.result(json, describe(Operator.convert(json, Reply.class).comparisons()));
+        String path = "/v1/comparisons" + (version == null ? "" : "?version=" + ClusterApi.escape(version));
+        List<Comparison> comparisons =
+                narrowed(Operator.convert(operator.get(path), Reply.class).comparisons(), operator);
+        return out.result(new Reply(comparisons), describe(comparisons));
+    }
+
+    /** The ledger keeps only each window's largest differences. If none of those is wanted, an audit finds the rest. */
+    private List<Comparison> narrowed(List<Comparison> all, Operator operator) {
+        List<Comparison> narrowed = new ArrayList<>(
+                all.stream().map(each -> each.narrowedTo(tenant, meter)).toList());
+        if (narrowed.stream().allMatch(each -> each.largest().isEmpty())) {
+            IntStream.range(0, all.size())
+                    .filter(i -> all.get(i).differing() > all.get(i).largest().size())
+                    .max()
+                    .ifPresent(
+                            i -> narrowed.set(i, audited(all.get(i), operator).narrowedTo(tenant, meter)));
+        }
+        return narrowed;
+    }
+
+    private Comparison audited(Comparison cut, Operator operator) {
+        String path = ClusterApi.path(cut.window()) + "/audit?version=" + ClusterApi.escape(cut.version());
+        try {
+            return cut.listing(
+                    operator.getOnce(path, AUDIT_TIMEOUT, Audited.class).differences());
+        } catch (ApiException e) {
+            out.note("Only the largest differences were searched, since %s cannot be computed again: %s"
+                    .formatted(cut.window(), e.getMessage()));
+            return cut;
+        }
     }
 
     private String describe(List<Comparison> comparisons) {
         if (comparisons.isEmpty()) {
             return "No window has been compared yet. `ramp start` runs a candidate in shadow.";
         }
-        Table windows = new Table("WINDOW", "SHADOW", "ROWS", "DIFFERING", "BY UP TO");
+        Table windows = new Table("WINDOW", "AGAINST", "ROWS", "DIFFERING", "BY UP TO");
         for (Comparison each :
                 comparisons.subList(Math.max(0, comparisons.size() - WINDOWS_SHOWN), comparisons.size())) {
             if (each.complete()) {
@@ -61,10 +103,13 @@ public final class DiffCommand extends ClusterCommand {
         }
         return windows + "\n"
                 + comparisons.stream()
-                        .filter(each -> each.differing() > 0)
+                        .filter(each -> !each.largest().isEmpty())
                         .reduce((older, newer) -> newer)
                         .map(this::rows)
-                        .orElse("No compared window differs.");
+                        .orElse(
+                                tenant == null && meter == null
+                                        ? "No compared window differs."
+                                        : "No such row is known to differ.");
     }
 
     private String rows(Comparison comparison) {
@@ -75,7 +120,9 @@ public final class DiffCommand extends ClusterCommand {
         for (Comparison.Difference row : shown) {
             rows.row(
                     row.tenant(),
-                    row.meter(),
+                    row.meter()
+                            + (row.detail() == null ? "" : " (" + row.detail() + ")")
+                            + (row.allowed() ? " (allowed)" : ""),
                     row.owner(),
                     row.ownerCount(),
                     row.ownerSum().toPlainString(),

@@ -36,8 +36,16 @@ final class StatusText {
                                                 : ", " + settings.ledgerShards() + " ledger shards"))
                 + versions(status)
                 + (ramp == null ? "" : "\n" + RampText.headline(ramp))
+                + guards(status)
                 + "\n" + nodes(status)
                 + problems(status);
+    }
+
+    private static String guards(Status status) {
+        return status.guards().stream()
+                .map(guard -> "%s's windows seal only if they match %s's; the last so far is due at %s.\n"
+                        .formatted(guard.candidate(), guard.base(), guard.until()))
+                .collect(Collectors.joining());
     }
 
     /** What an ingest token or one tenant's token may see. */
@@ -82,7 +90,7 @@ final class StatusText {
     private static String lag(Status status, String version) {
         String lanes = status.lanes().stream()
                 .filter(lane -> lane.version().equals(version))
-                .map(lane -> (lane.shadow() ? "shadow " : "")
+                .map(lane -> (lane.shadow() ? lane.role() + " " : "")
                         + Durations.format(lane.lagS())
                         + (lane.crashes() == 0 ? "" : " (crashes: " + lane.crashes() + ")"))
                 .collect(Collectors.joining(", "));
@@ -157,6 +165,9 @@ final class StatusText {
         if (status.ledgerFull() != null) {
             text.append("\n" + Text.line(status.ledgerFull()) + "\n");
         }
+        status.sealingWaits()
+                .forEach(wait ->
+                        text.append("\nSealing waits for " + wait.version() + ": " + Text.line(wait.reason()) + "\n"));
         status.stuck().forEach(stuck -> text.append(stuck(stuck)));
         return text.toString();
     }
@@ -172,7 +183,12 @@ final class StatusText {
                         stuck.version(),
                         event.hasEvent() ? " in partition " + event.partition() : "",
                         stuck.node(),
-                        stuck.shadow() ? "It is a shadow, so no window waits." : "Its windows stay pending.",
+                        switch (stuck.role()) {
+                            case OWNER -> "Its windows stay pending.";
+                            case SHADOW -> "It is a shadow, so no window waits.";
+                            case GUARD, CLEARANCE -> "It is a guard's base, so the candidate's windows cannot seal.";
+                            case REPLAY -> "It is recomputing, so its windows cannot seal.";
+                        },
                         event.hasEvent() ? eventLine(event) : "",
                         Text.line(event.error()),
                         Text.line(stuck.fix()));

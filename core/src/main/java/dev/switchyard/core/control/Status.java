@@ -1,6 +1,7 @@
 package dev.switchyard.core.control;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rememberedSince an identity that was accepted from this log time on is a duplicate whatever its time
  * @param certainSince a too-late event with this time or a later one has never counted; null if that holds for any time
  * @param ramp the last ramp, also when it has ended
+ * @param guards those that have unsealed windows, also after their plans have ended
  * @param ledgerFull why workers are held back, if they are
  */
 public record Status(
@@ -33,6 +35,8 @@ public record Status(
         @Nullable Instant certainSince,
         List<Version> versions,
         @Nullable Ramp ramp,
+        List<Guard> guards,
+        List<SealingWait> sealingWaits,
         List<Stuck> stuck,
         @Nullable String ledgerFull,
         List<LaneLag> lanes,
@@ -99,17 +103,30 @@ public record Status(
     public record Step(
             double percent, boolean done, @Nullable Instant at) {}
 
+    /** A candidate's windows seal only if they match the base's. {@code until} is when the last so far is due to seal. */
+    public record Guard(String candidate, String base, List<String> expectDiff, Instant until) {}
+
+    /** Why none of a version's windows can seal. They still turn final. */
+    public record SealingWait(String version, String reason) {}
+
     /**
      * A version that cannot get past an event.
      *
-     * @param shadow whether only its shadow is stuck, which holds no window
+     * @param shadow whether it is stuck in any role but the owner's, so that its windows still turn final
      * @param fix the command that frees it
      */
-    public record Stuck(String version, boolean shadow, String node, WorkerReport.Stuck event, String fix) {}
+    public record Stuck(
+            String version, boolean shadow, Lane.Role role, String node, WorkerReport.Stuck event, String fix) {}
 
     /** How far a lane's slowest partition is behind log time, and the load of its busiest worker, 0 to 1. */
     public record LaneLag(
-            String version, boolean shadow, long lagS, int slowestPartition, int crashes, double busyShare) {}
+            String version,
+            boolean shadow,
+            Lane.Role role,
+            long lagS,
+            int slowestPartition,
+            int crashes,
+            double busyShare) {}
 
     /**
      * @param clockOffsetMs from the cluster's clock; null while the node is down

@@ -57,6 +57,8 @@ public record StatusReport(
                 degraded == null && timeline.timeS() > 0 && groups.stream().allMatch(group -> caughtUp(group, askedMs));
         List<Status.Node> nodes = nodes(groups);
         long certainSinceS = latestOfNodes(Heartbeat.Remembered::certainSinceS);
+        HoldReport holds =
+                ledger == null ? null : new HoldReport(new Recomputes(timeline, charter.settings()), ledger, stuck());
         return new Status(
                 charter.clusterId(),
                 Words.time(timeline.timeS()),
@@ -73,6 +75,8 @@ public record StatusReport(
                         .map(this::version)
                         .toList(),
                 config.ramp() == null ? null : ramp(config.ramp(), waiting),
+                holds == null ? List.of() : holds.guards(),
+                holds == null ? List.of() : holds.waits(),
                 stuck(),
                 ledger != null && ledger.memory().holding() ? ledgerFull(ledger.memory()) : null,
                 ledger == null ? List.of() : lanes(ledger),
@@ -183,6 +187,7 @@ public record StatusReport(
                         .forEach(event -> stuck.add(new Status.Stuck(
                                 lane.version(),
                                 lane.shadow(),
+                                lane.role(),
                                 node.beat().member().name(),
                                 event,
                                 fix(lane.version()))));
@@ -210,7 +215,7 @@ public record StatusReport(
         Set<String> live = config.builds().keySet();
         for (LedgerSummary.LaneProgress progress : summary.lanes()) {
             Lane lane = progress.lane();
-            if (live.contains(lane.version()) && !(lane.shadow() && progress.drained())) {
+            if (live.contains(lane.version()) && lane.hasWorker() && !(lane.shadow() && progress.drained())) {
                 long[] cursorsS = progress.cursorsS();
                 int slowest = IntStream.range(0, cursorsS.length)
                         .reduce((a, b) -> cursorsS[b] < cursorsS[a] ? b : a)
@@ -222,6 +227,7 @@ public record StatusReport(
                 lanes.add(new Status.LaneLag(
                         lane.version(),
                         lane.shadow(),
+                        lane.role(),
                         Math.max(0, timeline.timeS() - Math.max(firstTickS(), cursorsS[slowest])),
                         slowest,
                         workers.stream().mapToInt(WorkerReport::crashes).sum(),
@@ -231,7 +237,14 @@ public record StatusReport(
                                 .orElse(0)));
             }
         }
-        return lanes;
+        // Two guards may have one base. Metrics need a single figure for a version in a role.
+        return List.copyOf(lanes.stream()
+                .collect(Collectors.toMap(
+                        lane -> List.of(lane.version(), lane.role()),
+                        lane -> lane,
+                        (one, other) -> one.lagS() >= other.lagS() ? one : other,
+                        LinkedHashMap::new))
+                .values());
     }
 
     private List<Status.Node> nodes(List<Status.Group> groups) {

@@ -31,6 +31,14 @@ public record Comparison(
         return listing(largest.subList(0, Math.min(limit, largest.size())));
     }
 
+    /** Lists only one tenant's differences, or one meter's. Null means any. The counts stay those of the whole window. */
+    public Comparison narrowedTo(@Nullable String tenant, @Nullable String meter) {
+        return listing(largest.stream()
+                .filter(row ->
+                        (tenant == null || row.tenant.equals(tenant)) && (meter == null || row.meter.equals(meter)))
+                .toList());
+    }
+
     public Comparison listing(List<Difference> some) {
         return new Comparison(
                 window, epoch, version, complete, asOfS, rows, differing, forbidden, largestShare, List.copyOf(some));

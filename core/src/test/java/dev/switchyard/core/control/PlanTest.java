@@ -148,7 +148,8 @@ class PlanTest {
                 : ok;
         assertThat(reasonAt(Phase.ROLLED_BACK)).contains("e7", "partition 3", "ArithmeticException");
         assertThat(rig.status().stuck())
-                .containsExactly(new Status.Stuck("v2", false, "n1", POISON, "switchyard patch v2 --like v1"));
+                .containsExactly(
+                        new Status.Stuck("v2", false, Lane.Role.OWNER, "n1", POISON, "switchyard patch v2 --like v1"));
     }
 
     @Test

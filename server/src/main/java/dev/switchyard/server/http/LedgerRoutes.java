@@ -4,16 +4,19 @@ import dev.switchyard.core.ledger.Comparison;
 import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ledger.LedgerClient;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the ledger knows across windows: the feed of changes, shadow comparisons, and its newest windows. */
 final class LedgerRoutes {
@@ -39,7 +42,8 @@ final class LedgerRoutes {
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/changes", Access.READ, this::changes).withQuery("after", "limit", "wait"),
-                Route.get("/v1/comparisons", Access.READ_ALL, this::comparisons).withQuery("version"),
+                Route.get("/v1/comparisons", Access.READ_ALL, this::comparisons)
+                        .withQuery("version", "meter", "tenant"),
                 Route.get(
                         "/v1/ledger",
                         Access.READ,
@@ -74,16 +78,27 @@ final class LedgerRoutes {
 
     private CompletableFuture<Response> comparisons(Request request) {
         String version = request.optional("version");
+        String meter = request.optional("meter");
+        String tenant = request.optional("tenant");
         return ledger.summary()
                 .thenApplyAsync(
                         summary -> {
-                            List<Comparison> comparisons = summary.comparisons().stream()
-                                    .filter(comparison -> version == null
-                                            || comparison.version().equals(version))
+                            List<Comparison> comparisons = Stream.concat(
+                                            summary.comparisons().stream(), summary.sealing().comparisons().stream())
+                                    .filter(comparison -> version == null || involves(comparison, version))
+                                    .sorted(Comparator.comparingLong(Comparison::asOfS))
+                                    .map(comparison -> comparison.narrowedTo(tenant, meter))
                                     .toList();
                             return Response.json(Map.of("comparisons", comparisons));
                         },
                         renderers);
+    }
+
+    private boolean involves(Comparison comparison, String version) {
+        GuardTerms guard =
+                link.timeline().routing().at(comparison.window().startS()).guard();
+        return comparison.version().equals(version)
+                || (guard != null && guard.candidate().equals(version));
     }
 
     private Response overview(LedgerSummary summary) {

@@ -67,9 +67,9 @@ final class ClusterMetrics {
 
     private void addLanes(Status status) {
         for (Status.LaneLag lane : status.lanes()) {
-            String[] labels = {"version", lane.version(), "role", lane.shadow() ? "shadow" : "owner"};
+            String[] labels = {"version", lane.version(), "role", lane.role().toString()};
             long stuck = status.stuck().stream()
-                    .filter(event -> event.version().equals(lane.version()) && event.shadow() == lane.shadow())
+                    .filter(event -> event.version().equals(lane.version()) && event.role() == lane.role())
                     .count();
             gauge(
                     "worker_lag_seconds",

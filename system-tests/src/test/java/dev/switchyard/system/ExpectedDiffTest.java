@@ -1,0 +1,80 @@
+package dev.switchyard.system;
+
+import static dev.switchyard.system.GuardedBills.bill;
+import static dev.switchyard.system.GuardedBills.start;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Status.Phase;
+import dev.switchyard.job.Event;
+import dev.switchyard.job.Job;
+import dev.switchyard.job.Meters;
+import dev.switchyard.protocol.Window;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What a guarded plan needs before it steps, and what it lets through. */
+@Tag("long")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ExpectedDiffTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.small();
+
+    private final GuardedBills bills = new GuardedBills(CLUSTER);
+
+    /** Halves storage on purpose. By mistake, it can halve egress too. */
+    public static final class Discount implements Job {
+        private boolean careless;
+
+        @Override
+        public void configure(Map<String, String> settings) {
+            careless = settings.containsKey("careless");
+        }
+
+        @Override
+        public void process(Event event, Meters meters) {
+            boolean halved = event.meter().equals("storage")
+                    || (careless && event.meter().equals("egress"));
+            meters.add(halved ? event.value().multiply(new BigDecimal("0.5")) : event.value());
+        }
+    }
+
+    @Test
+    @Order(1)
+    void aPlanOnAQuietClusterWaitsForRowsAndNeverBillsAThousandfold() {
+        CLUSTER.done("deploy", "kilo", "--set", "scale=1000");
+        CLUSTER.done("ramp", "start", "kilo", "--steps", "100");
+        bills.user().awaitLogTime(bills.now().plusSeconds(18));
+        assertThat(CLUSTER.status().ramp().phase()).isEqualTo(Phase.SHADOW);
+        assertThat(CLUSTER.run("status").exits(0).stdout()).contains("no rows are compared yet");
+
+        Instant time = bills.now();
+        bills.send(1, "calls", time, Map.of("value", 5));
+        bills.awaitPhase(Phase.STOPPED);
+        bills.awaitFinal(Window.containing(2, time.getEpochSecond()), "v1: 5");
+    }
+
+    @Test
+    @Order(2)
+    void expectDiffLetsOneMeterChangeAndStillGuardsTheOthers() {
+        CLUSTER.done("deploy", "v2", "--jar", CLUSTER.jar(Discount.class), "--set", "careless=yes");
+        Window large = bills.rampUntilItOwnsALargeWindow("v2", "--expect-diff", "storage");
+        bills.send(1, "storage", start(large), Map.of("value", 104.5));
+        bills.awaitFinal(GuardedBills.firstSmall(large), "v2: 52.25");
+        TestCluster.await(
+                "the difference is listed",
+                () -> CLUSTER.run("diff", "--meter", "storage").stdout().contains("storage (allowed)"));
+        assertThat(CLUSTER.status().ramp().phase()).isEqualTo(Phase.RAMPING);
+
+        bills.send(1, "egress", start(large).plusSeconds(4), Map.of("value", 74));
+        bills.awaitPhase(Phase.ROLLED_BACK);
+        assertThat(CLUSTER.status().ramp().reason()).contains("meter egress");
+        assertThat(bill(bills.awaitSealed(large))).isEqualTo("v2: 178.5");
+    }
+}
