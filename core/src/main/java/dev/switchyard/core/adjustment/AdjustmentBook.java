@@ -39,6 +39,14 @@ public final class AdjustmentBook {
         if (!restating) {
             store.put(AdjustmentKeys.cursor(basis.partition()), AdjustmentKeys.value(basis.through()));
         }
+        if (!slice.finding().isEmpty()) {
+            store.put(AdjustmentKeys.FINDING, slice.finding());
+        }
+    }
+
+    /** The last that came with a list; empty if none has. */
+    public Bytes finding() {
+        return store.get(AdjustmentKeys.FINDING);
     }
 
     /** The slice's whole list; empty until all of it is here. It also drops what abandoned attempts have left. */

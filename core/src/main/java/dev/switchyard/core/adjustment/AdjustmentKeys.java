@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 /** The keys under which adjustments are stored: a letter, then numbers in an order that their bytes keep. */
 final class AdjustmentKeys {
     static final byte[] NEWEST = key('N');
+    static final byte[] FINDING = key('F');
 
     private AdjustmentKeys() {}
 

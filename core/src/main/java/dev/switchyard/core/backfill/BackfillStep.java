@@ -3,6 +3,7 @@ package dev.switchyard.core.backfill;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.ledger.Breach;
 import dev.switchyard.core.ledger.Comparison;
 import dev.switchyard.core.ledger.Differences;
 import dev.switchyard.core.rows.Commit;
@@ -14,7 +15,10 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Task;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
@@ -27,7 +31,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +52,8 @@ final class BackfillStep {
     private final List<EventBlock> blocks;
     private final Map<Owned, Billing> billings = new LinkedHashMap<>();
     private final Map<Part, Map<Window, RowTable>> rows = new LinkedHashMap<>();
-    private final Set<String> differing = new TreeSet<>();
+    private final long newestEpoch;
+    private @Nullable Breach breach;
 
     /**
      * @param routing every epoch, up to the log time of these events' acceptance
@@ -58,6 +62,7 @@ final class BackfillStep {
     BackfillStep(Settings settings, Routing routing, Set<String> deployed, List<EventBlock> blocks) {
         this.settings = settings;
         this.blocks = blocks;
+        newestEpoch = routing.newestNumber();
         Map<Window, BitSet> touched = touchedBy(blocks, settings);
         this.routing = neededOf(routing, touched.keySet());
         touched.forEach((window, buckets) -> routing.at(window.startS())
@@ -94,7 +99,7 @@ final class BackfillStep {
     }
 
     private void plan(Owned owned, Routing all, Set<String> deployed) {
-        String biller = deployed.contains(owned.owner) ? owned.owner : baseOf(all);
+        String biller = deployed.contains(owned.owner) ? owned.owner : baseOf(all, deployed);
         GuardTerms guard = all.guardOf(owned.window.startS());
         rows.putIfAbsent(new Part(owned.owner, biller), new HashMap<>());
         if (guard != null
@@ -108,13 +113,14 @@ final class BackfillStep {
         }
     }
 
-    /** The version that last held every bucket. */
-    private static String baseOf(Routing all) {
-        return all.epochs().stream()
+    /** The version that last held every bucket, unless the guard still watches it. */
+    private static String baseOf(Routing all, Set<String> deployed) {
+        Epoch whole = all.epochs().stream()
                 .filter(epoch -> epoch.owners().size() == 1)
                 .reduce((older, newer) -> newer)
-                .orElseThrow()
-                .owner(0);
+                .orElseThrow();
+        GuardTerms guard = whole.guard();
+        return guard != null && deployed.contains(guard.base()) ? guard.base() : whole.owner(0);
     }
 
     List<Part> parts() {
@@ -147,30 +153,29 @@ final class BackfillStep {
         return result;
     }
 
-    /** After {@link #finish}: the owners whose rows gave way to their base's. */
-    Set<String> differing() {
-        return differing;
+    /** After {@link #finish}: a {@link Breach} if some owner's rows gave way to its base's, or else nothing. */
+    Bytes finding() {
+        return breach == null ? Bytes.EMPTY : Json.encode(breach);
     }
 
     private List<AdjustmentBlock> adjustmentsOf(Owned owned, Billing billing) {
         RowTable own = rowsOf(owned, billing.biller);
         GuardTerms guard = billing.guard;
-        if (guard != null) {
-            Predicate<String> exempt = guard.expectDiff()::contains;
-            RowTable base = only(exempt.negate(), rowsOf(owned, guard.base()));
-            Epoch epoch = routing.at(owned.window.startS());
-            Comparison found =
-                    Differences.between(owned.window, epoch, guard.base(), 0, only(exempt.negate(), own), base, 1);
-            if (found.differing() > 0 && !guard.allows("", found.largestShare())) {
-                differing.add(owned.owner);
-                List<AdjustmentBlock> both =
-                        new ArrayList<>(AdjustmentBlock.backfilled(owned.window, guard.base(), base.encode()));
-                both.addAll(AdjustmentBlock.backfilled(
-                        owned.window, billing.biller, only(exempt, own).encode()));
-                return both;
-            }
+        if (guard == null) {
+            return AdjustmentBlock.backfilled(owned.window, billing.biller, own.encode());
         }
-        return AdjustmentBlock.backfilled(owned.window, billing.biller, own.encode());
+        RowTable base = rowsOf(owned, guard.base());
+        Comparison found =
+                Differences.between(owned.window, routing.at(owned.window.startS()), guard.base(), 0, own, base, 1);
+        if (found.forbidden() == 0) {
+            return AdjustmentBlock.backfilled(owned.window, billing.biller, own.encode());
+        }
+        breach = new Breach(guard.number(), newestEpoch, found);
+        Predicate<String> exempt = guard.expectDiff()::contains;
+        List<AdjustmentBlock> both =
+                new ArrayList<>(AdjustmentBlock.backfilled(owned.window, guard.base(), only(exempt.negate(), base)));
+        both.addAll(AdjustmentBlock.backfilled(owned.window, billing.biller, only(exempt, own)));
+        return both;
     }
 
     private RowTable rowsOf(Owned owned, String version) {
@@ -179,13 +184,13 @@ final class BackfillStep {
         return found == null ? new RowTable() : found;
     }
 
-    private static RowTable only(Predicate<String> meters, RowTable all) {
-        RowTable kept = new RowTable();
+    private static Bytes only(Predicate<String> meters, RowTable all) {
+        Encoder kept = new Encoder();
         for (RowReader row = new RowReader(all.encode()); row.next(); ) {
             if (meters.test(row.meter())) {
-                kept.add(row);
+                row.copyTo(kept);
             }
         }
-        return kept;
+        return kept.bytes();
     }
 }

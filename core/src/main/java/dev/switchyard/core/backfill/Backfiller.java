@@ -43,9 +43,6 @@ public final class Backfiller {
 
         /** The ledger has the adjustments of every entry up to this index. */
         void recorded(long index);
-
-        /** A guarded version computed something else than its base, whose rows are billed instead. */
-        void differed(String version);
     }
 
     private final Settings settings;
@@ -118,8 +115,7 @@ public final class Backfiller {
                     this::fail);
         } else {
             List<AdjustmentBlock> adjustments = step.finish();
-            step.differing().forEach(host::differed);
-            offer(AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, sliceBytes)
+            offer(AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, step.finding(), sliceBytes)
                     .iterator());
         }
     }

@@ -60,7 +60,8 @@ final class RepairDriver {
     }
 
     private Optional<Change> repair(Breach breach, Recomputes known, LedgerSummary ledger) {
-        return known.guards().stream()
+        // A backfill can show a difference after the guard has ended, when there is nothing left to repair.
+        return known.activeGuards(ledger.sealing().sealedS()).stream()
                 .filter(terms -> terms.number() == breach.guard() && isNews(breach, terms.candidate(), known, ledger))
                 .findAny()
                 .map(terms -> new Change.Repair(

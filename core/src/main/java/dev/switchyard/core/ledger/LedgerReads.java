@@ -202,7 +202,7 @@ public final class LedgerReads {
                 lanes,
                 recent,
                 shadows.comparisons(),
-                guarding.sealing(),
+                guarding.sealing().withBackfill(archive.adjustments.finding()),
                 vitals.ignoredCommits(),
                 vitals.refusedCommits(),
                 vitals.memory());

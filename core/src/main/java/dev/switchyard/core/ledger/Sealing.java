@@ -1,8 +1,11 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -18,6 +21,16 @@ public record Sealing(
         Map<String, Map<String, Long>> holds,
         List<Breach> breaches,
         List<Comparison> comparisons) {
+
+    /** With the last difference that a backfill has shown, which holds no window back but calls for the same repair. */
+    Sealing withBackfill(Bytes finding) {
+        if (finding.isEmpty()) {
+            return this;
+        }
+        List<Breach> all = new ArrayList<>(breaches);
+        all.add(Json.decode(finding, Breach.class));
+        return new Sealing(sealedS, holds, all, comparisons);
+    }
 
     /** Whether all of the window's owners let it seal. */
     public static boolean covers(Map<String, Long> sealedS, Window window, Routing routing, Settings settings) {

@@ -11,6 +11,7 @@ import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -235,7 +236,8 @@ final class Restatement {
     private List<AdjustmentBlock> record(Piece piece, List<AdjustmentBlock> wanted, long seenPosition) throws TooLarge {
         hasOffered = true;
         AdjustmentSlice.Basis basis = AdjustmentSlice.Basis.restating(seenPosition);
-        AdjustmentSlice.cut(basis, ThreadLocalRandom.current().nextLong(), wanted, AdjustmentSlice.MAX_BYTES)
+        AdjustmentSlice.cut(
+                        basis, ThreadLocalRandom.current().nextLong(), wanted, Bytes.EMPTY, AdjustmentSlice.MAX_BYTES)
                 .forEach(slice -> adjustments.offer(slice).join());
         Map<Window, List<AdjustmentBlock>> later = adjustmentsOf(piece, seenPosition, Long.MAX_VALUE);
         return wanted.stream()

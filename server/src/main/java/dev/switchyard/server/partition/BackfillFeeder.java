@@ -141,14 +141,6 @@ final class BackfillFeeder implements Backfiller.Host {
         poll();
     }
 
-    @Override
-    public void differed(String version) {
-        LOG.warn(
-                "{} differs from its base on backfilled events of partition {}; the base's rows are billed",
-                version,
-                partition);
-    }
-
     private <T> void deliver(CompletableFuture<T> call, Consumer<T> result, Runnable failed) {
         call.whenComplete((value, failure) -> source.loop().execute(() -> {
             if (closed) {

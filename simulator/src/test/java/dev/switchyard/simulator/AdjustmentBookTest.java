@@ -1,0 +1,118 @@
+package dev.switchyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentBook;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.node.MemorySealedStore;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class AdjustmentBookTest {
+    private static final Window HOUR = new Window(3600, 7200);
+    private static final int WHOLE = AdjustmentSlice.MAX_BYTES;
+
+    private final SortedStore store = new MemorySealedStore().adjustments();
+    private final AdjustmentBook book = new AdjustmentBook(store);
+
+    @Test
+    void slicesOfTwoAttemptsNeverMixAndAnEntryIsTakenOnce() {
+        List<AdjustmentSlice> lost = backfill(5, 1, row("a", Aggregate.SUM, 1), 9);
+        List<AdjustmentSlice> again = backfill(5, 2, row("a", Aggregate.SUM, 2), 9);
+
+        take(lost.subList(1, lost.size()));
+        take(again.subList(0, 1));
+        take(lost.subList(lost.size() - 1, lost.size()));
+        assertThat(shown(0, null)).isEmpty();
+        take(again);
+        take(lost);
+        take(again);
+
+        assertThat(shown(0, null)).containsExactly("1 a backfill 2");
+        assertThat(new AdjustmentBook(store).cursor(0)).isEqualTo(5);
+    }
+
+    @Test
+    void aRestatedSumOutlivesALaterBackfillButNotAnotherRestatement() {
+        take(backfill(5, 1, row("a", Aggregate.SUM, 1), WHOLE));
+
+        take(restated(0, row("a", Aggregate.SUM, 10), row("a", Aggregate.SUM, 3)));
+        take(restated(0, row("a", Aggregate.SUM, 10), row("a", Aggregate.SUM, 3)));
+
+        assertThat(shown(0, null)).containsExactly("1 a backfill 1", "2 a restated -7");
+    }
+
+    @Test
+    void aRestatedPeakNeverReplacesABackfillThatItHasNotSeen() {
+        take(backfill(5, 1, row("a", Aggregate.MAX, 99), WHOLE));
+
+        take(restated(0, row("a", Aggregate.MAX, 10), row("a", Aggregate.MAX, 3)));
+
+        assertThat(book.view().newest()).isEqualTo(1);
+    }
+
+    @Test
+    void aTenantsPagesLeaveOutItsNeighboursInTheBucketAndMayEndInsideABlock() {
+        String neighbour = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "b" + i)
+                .filter(name -> Partitioner.bucket(name) == Partitioner.bucket("a"))
+                .findFirst()
+                .orElseThrow();
+        RowTable both = row("a", Aggregate.SUM, 1);
+        both.addAll(row(neighbour, Aggregate.SUM, 2).encode());
+        take(backfill(5, 1, both, WHOLE));
+        take(backfill(6, 2, both, WHOLE));
+
+        assertThat(shown(0, "a")).containsExactly("1 a backfill 1", "3 a backfill 1");
+        assertThat(book.view().page(0, "a", 10).next()).isEqualTo(4);
+        assertThat(book.view().page(0, null, 3).next()).isEqualTo(3);
+        assertThat(shown(3, null)).containsExactly("4 " + neighbour + " backfill 2");
+    }
+
+    @Test
+    void aRestoredLedgerNumbersAboveAllThatTheOldOneCanHaveGiven() {
+        book.take(backfill(5, 1, row("a", Aggregate.SUM, 1), WHOLE).get(0), 100, 1 << 20);
+
+        assertThat(book.view().newest()).isEqualTo((1 << 20) + 1);
+    }
+
+    private void take(List<AdjustmentSlice> slices) {
+        slices.forEach(slice -> book.take(slice, 100, 0));
+    }
+
+    private List<String> shown(long after, @Nullable String tenant) {
+        return book.view().page(after, tenant, 100).adjustments().stream()
+                .map(each -> each.position() + " " + each.tenant() + " " + each.reason() + " " + each.sum())
+                .toList();
+    }
+
+    private static List<AdjustmentSlice> backfill(long index, long attempt, RowTable rows, int sliceBytes) {
+        List<AdjustmentBlock> blocks = AdjustmentBlock.backfilled(HOUR, "v1", rows.encode());
+        return AdjustmentSlice.cut(
+                new AdjustmentSlice.Basis(0, index, index), attempt, blocks, Bytes.EMPTY, sliceBytes);
+    }
+
+    private static List<AdjustmentSlice> restated(long seenPosition, RowTable before, RowTable after) {
+        List<AdjustmentBlock> blocks = AdjustmentBlock.restated(HOUR, "v2", before, after);
+        return AdjustmentSlice.cut(AdjustmentSlice.Basis.restating(seenPosition), 7, blocks, Bytes.EMPTY, WHOLE);
+    }
+
+    private static RowTable row(String tenant, Aggregate aggregate, long value) {
+        Bytes series = new RowKey("m", aggregate, new TreeMap<>(), null).seriesOf(tenant);
+        RowTable table = new RowTable();
+        table.add(series.array(), series.offset(), series.length(), 1, new Amount().set(value, 0));
+        return table;
+    }
+}
