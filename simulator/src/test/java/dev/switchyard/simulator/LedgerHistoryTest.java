@@ -55,7 +55,7 @@ class LedgerHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @ValueSource(longs = {1, 2, 4}) // 3 is sharded, so its root holds no rows.
     void aLedgerWithNoMemoryGivesTheSameAnswersFromFilesThroughRestarts(long seed) {
         List<Bytes> log = logOf(seed);
         MemorySealedStore otherSealed = new MemorySealedStore();

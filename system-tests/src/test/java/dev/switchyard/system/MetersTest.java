@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -66,20 +67,16 @@ class MetersTest {
                 .endsWith("\"owner\":\"v2\",\"count\":21,\"sum\":\"0\",\"without_value\":0,"
                         + "\"aggregate\":\"max\",\"value\":\"500\",\"dimensions\":{\"place.region\":\"us\"}}");
         assertThat(user.get(large, "/audit").get("differing").asInt()).isZero();
-        assertThat(CLUSTER.run(
-                                "export",
-                                "--window",
-                                "10s",
-                                "--from",
-                                start,
-                                "--to",
-                                start.plusSeconds(10),
-                                "--format",
-                                "jsonl")
-                        .exits(0)
-                        .stdout())
-                .hasLineCount(right.size())
-                .contains("\"aggregate\":\"distinct\",\"value\":\"8\"");
+        for (List<Object> span : List.<List<Object>>of(
+                List.of("--window", "10s", "--to", start.plusSeconds(10)), List.of("--to", start.plusSeconds(4)))) {
+            Stream<Object> export = Stream.of("export", "--format", "jsonl", "--from", start);
+            assertThat(CLUSTER.run(Stream.concat(export, span.stream()).toArray())
+                            .exits(0)
+                            .stdout())
+                    .hasLineCount(right.size())
+                    .contains(
+                            "\"aggregate\":\"distinct\",\"value\":\"8\"", "\"aggregate\":\"latest\",\"value\":\"61\"");
+        }
 
         CLUSTER.done("backup", folder.resolve("backup"));
         try (TestCluster restored =

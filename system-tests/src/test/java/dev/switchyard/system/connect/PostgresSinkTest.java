@@ -75,6 +75,26 @@ class PostgresSinkTest {
     }
 
     @Test
+    void rowsThatDifferOnlyInAggregateOrDimensionsStayApartThroughAnAmendment() throws IOException {
+        CLUSTER.done("patch", "v1", "--set", """
+                meters=[{"name": "m", "type": "vm", "aggregate": "max", "by": ["value"]},
+                        {"name": "m", "type": "login", "aggregate": "distinct"}]""");
+        Instant time = Instant.now();
+        for (int value = 1; value <= 2; value++) {
+            Events.send(
+                    CLUSTER,
+                    Events.json("defined", "vm", value, time, value),
+                    Events.json("defined", "login", value, time, value),
+                    Events.json("defined", "login", -value, time, 1));
+            Events.awaitCurrent(CLUSTER, time);
+            sink(CLUSTER, "defined").exits(0);
+        }
+        assertThat(postgres.sql("SELECT concat_ws(' ', aggregate, dimensions, count, value) FROM defined.totals"
+                        + " WHERE window_s = 2 AND tenant = 'defined' ORDER BY 1"))
+                .containsExactly("distinct {} 4 2", "max {\"value\": \"1\"} 1 1", "max {\"value\": \"2\"} 1 2");
+    }
+
+    @Test
     void aSecondSinkTakesOverFromOneThatFrozeInATransaction() throws Exception {
         sink(CLUSTER, "frozen").exits(0);
         Process first;
