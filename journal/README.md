@@ -19,7 +19,8 @@ written before any code.
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
 | | [Hour ownership](hour-ownership.md) | One rule for every size, or hours as sums of minutes? |
-| | [Log time](log-time.md) | What is the time when one clock is wrong and one node is down? |
+| | [Log time](log-time.md) | What is the time when one clock is wrong, or all jump? |
+| | [A dead node's name](dead-name.md) | Why did DNS stop acks? |
 | | [Replica placement](replica-placement.md) | How are replicas moved without a stored plan? |
 | Ramps | [Bucket choice](bucket-choice.md) | Which buckets make 1% of the events? |
 | | [Ramp guard](ramp-guard.md) | When is a candidate bad, and its machine not to blame? |
