@@ -128,7 +128,7 @@ public final class ClientBuilder {
             directory.learn(layout);
             RoutingPolicy policy = RoutingPolicy.forClient(giveUpAfter);
             Carrier carrier = new RpcCarrier(rpc, backfill ? IngestProtocol.BACKFILL : IngestProtocol.SUBMIT);
-            Router router = new Router(layout.partitions(), layout.spread(), directory, carrier, policy);
+            Router router = new Router(layout.partitioner(), directory, carrier, policy);
             return new RoutingClient(router, memoryBytes, disconnect);
         } catch (RuntimeException e) {
             disconnect.run();

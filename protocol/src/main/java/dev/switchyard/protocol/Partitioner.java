@@ -5,17 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
-/** Maps a tenant to its bucket and an event to its partition. Both mappings are part of the stored format. */
-public final class Partitioner {
+/**
+ * Maps a tenant to its bucket, an event to its partition, and a partition to the log that carries it. A log is numbered
+ * as its first partition. All three mappings are part of the stored format.
+ */
+public record Partitioner(int partitions, int logs, int spread) {
     public static final int BUCKETS = 4096;
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
-    private final int partitions;
-    private final int spread;
-
-    public Partitioner(int partitions, int spread) {
-        this.partitions = partitions;
-        this.spread = spread;
+    public Partitioner {
+        if (spread < 1 || spread > logs || logs > partitions || partitions > Settings.MAX_PARTITIONS) {
+            throw new MalformedException(
+                    partitions + " partitions in " + logs + " logs cannot have a spread of " + spread);
+        }
     }
 
     public static int bucket(byte[] array, int tenantOffset, int tenantLength) {
@@ -28,13 +30,13 @@ public final class Partitioner {
     }
 
     /** Depends on the identity alone, so a resend meets its original. */
-    public int partition(EventReader event) {
-        return partition(event.bucket(), shift(event));
+    public int log(EventReader event) {
+        return log(event.bucket(), shift(event));
     }
 
     /** For a caller that knows the bucket already. */
-    public int partition(int bucket, int shift) {
-        return (bucket + shift) % partitions;
+    public int log(int bucket, int shift) {
+        return (bucket + shift) % partitions % logs;
     }
 
     /** How far the event's id moves it from its tenant's first partition. */
@@ -44,7 +46,7 @@ public final class Partitioner {
         }
         long idHash = HASH.hashBytesToLong(event.array(), event.idOffset(), event.idLength());
         int way = (int) (((idHash >>> 32) * spread) >>> 32);
-        // Neighbouring partitions share nodes, so a tenant's ways are spaced over the whole range.
-        return way * (partitions / spread);
+        // Neighbouring logs share nodes, so a tenant's ways are spaced over the whole range.
+        return way * (logs / spread);
     }
 }

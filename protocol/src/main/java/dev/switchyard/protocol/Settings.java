@@ -7,9 +7,11 @@ import java.util.stream.IntStream;
  * What is fixed when a cluster is founded. A name ending in {@code S} is in seconds, here and everywhere.
  *
  * @param windowsS the window sizes, smallest first, each a multiple of the one before
- * @param spread over how many partitions one tenant's events are spread
+ * @param partitions the units of routing. They cost nothing, and bound how many logs the cluster can have.
+ * @param spread over how many logs one tenant's events are spread
  * @param flushS how often workers commit open windows, which bounds their replay after a failure
  * @param ledgerShards how many groups share the ledger's rows; with 1, the ledger's own group holds them
+ * @param logs how many replicated logs carry the partitions
  */
 public record Settings(
         List<Long> windowsS,
@@ -19,17 +21,18 @@ public record Settings(
         int partitions,
         int spread,
         long flushS,
-        int ledgerShards) {
+        int ledgerShards,
+        int logs) {
     public static final int MAX_PARTITIONS = 4096;
-    /** Spreading multiplies names and rows, and pays only once a large tenant would outweigh many partitions' share. */
-    private static final int PARTITIONS_PER_WAY = 12;
+    /** Spreading multiplies names and rows, and pays only once a large tenant would outweigh many logs' share. */
+    private static final int LOGS_PER_WAY = 12;
 
     private static final int MAX_DEFAULT_SPREAD = 4;
 
-    /** One group keeps up with this many partitions, and answers sooner than a root with shards. */
-    private static final int MAX_UNSHARDED_PARTITIONS = 200;
+    /** One group keeps up with this many logs, and answers sooner than a root with shards. */
+    private static final int MAX_UNSHARDED_LOGS = 200;
 
-    private static final int PARTITIONS_PER_SHARD = 20;
+    private static final int LOGS_PER_SHARD = 20;
 
     public Settings {
         windowsS = windowsS.stream().sorted().distinct().toList();
@@ -43,59 +46,81 @@ public record Settings(
         require(graceS >= 0 && maxFutureS >= 0, "grace and max-future cannot be negative");
         require(latenessS >= 1, "lateness must be at least 1s");
         require(partitions >= 1 && partitions <= MAX_PARTITIONS, "partitions must be 1 to " + MAX_PARTITIONS);
-        require(spread >= 1 && spread <= partitions, "spread must be 1 to the number of partitions");
+        logs = logs == 0 ? partitions : logs; // Up to release 0.2, each partition was a log.
+        require(logs >= 1 && logs <= partitions, "logs must be 1 to the number of partitions");
+        require(spread >= 1 && spread <= logs, "spread must be 1 to the number of logs");
         require(flushS >= 1, "the flush interval must be at least 1s");
         ledgerShards = ledgerShards == 0 ? 1 : ledgerShards; // Absent from what release 0.1.0 stored.
         require(
-                ledgerShards >= 1 && keepsTenantsWhole(ledgerShards, partitions, spread),
-                "the number of ledger shards must divide both partitions and partitions / spread");
+                ledgerShards >= 1 && keepsTenantsWhole(ledgerShards, partitions, logs, spread),
+                "the number of ledger shards must divide partitions, logs and logs / spread");
     }
 
-    /** With the default number of ledger shards. */
+    /** With one partition a log. */
     public Settings(
             List<Long> windowsS,
             long latenessS,
             long maxFutureS,
             long graceS,
-            int partitions,
+            int logs,
             int spread,
-            long flushS) {
-        this(windowsS, latenessS, maxFutureS, graceS, partitions, spread, flushS, defaultShards(partitions, spread));
+            long flushS,
+            int ledgerShards) {
+        this(windowsS, latenessS, maxFutureS, graceS, logs, spread, flushS, ledgerShards, logs);
     }
 
-    private static int defaultShards(int partitions, int spread) {
-        int shards = partitions <= MAX_UNSHARDED_PARTITIONS || spread < 1 ? 1 : partitions / PARTITIONS_PER_SHARD;
-        while (shards > 1 && !keepsTenantsWhole(shards, partitions, spread)) {
+    /** With one partition a log, and the default number of ledger shards. */
+    public Settings(
+            List<Long> windowsS, long latenessS, long maxFutureS, long graceS, int logs, int spread, long flushS) {
+        this(windowsS, latenessS, maxFutureS, graceS, logs, spread, flushS, defaultShards(logs, logs, spread));
+    }
+
+    private static int defaultShards(int partitions, int logs, int spread) {
+        int shards = logs <= MAX_UNSHARDED_LOGS || spread < 1 ? 1 : logs / LOGS_PER_SHARD;
+        while (shards > 1 && !keepsTenantsWhole(shards, partitions, logs, spread)) {
             shards--;
         }
         return shards;
     }
 
-    /** Then every partition that {@link Partitioner} gives a bucket has that bucket's remainder. */
-    private static boolean keepsTenantsWhole(int shards, int partitions, int spread) {
-        return partitions % shards == 0 && partitions / spread % shards == 0;
+    /** Then every log that {@link Partitioner} gives a bucket has that bucket's remainder. */
+    private static boolean keepsTenantsWhole(int shards, int partitions, int logs, int spread) {
+        return partitions % shards == 0 && logs % shards == 0 && logs / spread % shards == 0;
     }
 
-    /** With the default spread, flush interval and number of ledger shards. */
-    public static Settings of(List<Long> windowsS, long latenessS, long maxFutureS, long graceS, int partitions) {
+    /** With one partition a log, and the default spread, flush interval and number of ledger shards. */
+    public static Settings of(List<Long> windowsS, long latenessS, long maxFutureS, long graceS, int logs) {
         long flushS = windowsS.stream().anyMatch(size -> size < 15) ? 5 : 15;
-        int spread = Math.max(1, Math.min(MAX_DEFAULT_SPREAD, partitions / PARTITIONS_PER_WAY));
-        return new Settings(windowsS, latenessS, maxFutureS, graceS, partitions, spread, flushS);
+        int spread = Math.max(1, Math.min(MAX_DEFAULT_SPREAD, logs / LOGS_PER_WAY));
+        return new Settings(windowsS, latenessS, maxFutureS, graceS, logs, spread, flushS);
+    }
+
+    /** On the same logs, with the default number of ledger shards. */
+    public Settings withPartitions(int count) {
+        return with(count, spread, defaultShards(count, logs, spread));
     }
 
     /** With the default number of ledger shards for that spread. */
     public Settings withSpread(int ways) {
-        return new Settings(windowsS, latenessS, maxFutureS, graceS, partitions, ways, flushS);
+        return with(partitions, ways, defaultShards(partitions, logs, ways));
     }
 
     public Settings withLedgerShards(int shards) {
         require(shards >= 1, "the ledger needs at least 1 shard");
-        return new Settings(windowsS, latenessS, maxFutureS, graceS, partitions, spread, flushS, shards);
+        return with(partitions, spread, shards);
     }
 
-    /** The group that holds the rows of a partition, or of a bucket. */
-    public GroupId ledgerOf(int partitionOrBucket) {
-        return ledgerShards == 1 ? GroupId.LEDGER : GroupId.ledgerShard(partitionOrBucket % ledgerShards);
+    private Settings with(int partitionCount, int ways, int shards) {
+        return new Settings(windowsS, latenessS, maxFutureS, graceS, partitionCount, ways, flushS, shards, logs);
+    }
+
+    public Partitioner partitioner() {
+        return new Partitioner(partitions, logs, spread);
+    }
+
+    /** The group that holds the rows of a log, or of a bucket. */
+    public GroupId ledgerOf(int logOrBucket) {
+        return ledgerShards == 1 ? GroupId.LEDGER : GroupId.ledgerShard(logOrBucket % ledgerShards);
     }
 
     /** Empty if the ledger is one group. */

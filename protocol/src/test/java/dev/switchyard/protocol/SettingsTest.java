@@ -3,6 +3,7 @@ package dev.switchyard.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,18 +15,36 @@ class SettingsTest {
     void everyPartitionOfABucketCommitsToThatBucketsShard(int partitions, int shards) {
         Settings settings = settings(partitions);
         assertThat(settings.ledgerShards()).isEqualTo(shards);
-        Partitioner partitioner = new Partitioner(partitions, settings.spread());
+        Partitioner partitioner = settings.partitioner();
         for (int bucket = 0; bucket < Partitioner.BUCKETS; bucket++) {
             for (int way = 0; way < settings.spread(); way++) {
-                int partition = partitioner.partition(bucket, way * (partitions / settings.spread()));
+                int partition = partitioner.log(bucket, way * (partitions / settings.spread()));
                 assertThat(settings.ledgerOf(partition)).isEqualTo(settings.ledgerOf(bucket));
             }
         }
     }
 
     @Test
+    void aFewLogsShareManyPartitionsEvenly() {
+        Partitioner partitioner = settings(6).withPartitions(200).partitioner();
+        int[] buckets = new int[6];
+        for (int bucket = 0; bucket < Partitioner.BUCKETS; bucket++) {
+            buckets[partitioner.log(bucket, 0)]++;
+        }
+        assertThat(Arrays.stream(buckets).boxed()).allMatch(count -> count > 660 && count < 700);
+    }
+
+    @Test
+    void aClusterOfAnEarlierReleaseKeepsOneLogForEachPartition() {
+        var stored = Json.MAPPER.valueToTree(settings(200)).withObject("").without("logs");
+        Partitioner partitioner =
+                Json.decode(Json.encode(stored), Settings.class).partitioner();
+        assertThat(partitioner.log(4095, 150)).isEqualTo((4095 + 150) % 200);
+    }
+
+    @Test
     void shardsThatWouldSplitATenantAreRefused() {
-        assertThatThrownBy(() -> settings(400).withLedgerShards(8)).hasMessageContaining("partitions / spread");
+        assertThatThrownBy(() -> settings(400).withLedgerShards(8)).hasMessageContaining("logs / spread");
     }
 
     @Test

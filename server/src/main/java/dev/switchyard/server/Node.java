@@ -235,7 +235,7 @@ public final class Node implements AutoCloseable {
     }
 
     private static int expectedReplicas(Charter charter) {
-        return 2 + 3 * charter.settings().partitions() / charter.founders().size();
+        return 2 + 3 * charter.settings().logs() / charter.founders().size();
     }
 
     private static void addGauges(NodeMetrics metrics, DiskSpace disk, IdentityRoom memory, Partitions partitions) {

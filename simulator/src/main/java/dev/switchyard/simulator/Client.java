@@ -49,7 +49,7 @@ final class Client {
         this.cluster = cluster;
         this.referee = referee;
         Settings settings = cluster.charter.settings();
-        partitioner = new Partitioner(settings.partitions(), settings.spread());
+        partitioner = settings.partitioner();
         machine = new Machine("client", cluster.world);
         machine.start(true);
     }
@@ -62,7 +62,7 @@ final class Client {
     int partitionOf(Usage event) {
         EventReader reader = new EventReader(Usage.encode(List.of(event)));
         reader.next();
-        return partitioner.partition(reader);
+        return partitioner.log(reader);
     }
 
     /** Sends each event until its verdict is not "unknown". */

@@ -56,10 +56,11 @@ final class Simulation {
                 world.between(1, 10),
                 world.between(0, 8),
                 world.between(0, 4),
-                shards * perShard,
+                shards * perShard * (1 + (int) Math.floorMod(seed, 3L)) + shards * (int) (seed & 1),
                 world.between(1, perShard),
                 world.oneOf(List.of(1, 1, 3, 5, 15)),
-                shards);
+                shards,
+                shards * perShard);
         Map<Long, Long> windowsKeptS = world.chance(0.2) ? Map.of(settings.smallestS(), 10L) : Map.of();
         Retention retention = new Retention(world.oneOf(List.of(0, 0, 10, 600)), windowsKeptS);
         return new Simulation(world, settings, retention, world.between(3, 5));

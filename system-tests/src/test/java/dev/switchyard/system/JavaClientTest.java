@@ -183,7 +183,7 @@ class JavaClientTest {
                     }));
             Settings settings = CLUSTER.settings();
             RoutingPolicy policy = RoutingPolicy.forClient(Duration.ofMinutes(1));
-            try (Router router = new Router(settings.partitions(), settings.spread(), wire.directory, losing, policy)) {
+            try (Router router = new Router(settings.partitioner(), wire.directory, losing, policy)) {
                 router.submit(event, 1, Map.of());
                 CLUSTER.local()
                         .kill(nodeAt(leader.orTimeout(1, TimeUnit.MINUTES).join()));

@@ -35,6 +35,7 @@ public final class Bodies {
                     .putVarint(settings.spread())
                     .putVarint(settings.flushS())
                     .putVarint(settings.ledgerShards())
+                    .putVarint(settings.logs())
                     .putString(build.id());
             putOptional(out, build.jarSha256());
             out.putList(
@@ -56,6 +57,7 @@ public final class Bodies {
                     in.getInt(),
                     in.getInt(),
                     in.getVarint(),
+                    in.getInt(),
                     in.getInt());
             return new Setup(settings, new Build(in.getString(), getOptional(in), getMap(in)), getOptional(in));
         }

@@ -100,7 +100,7 @@ public final class BenchCommand implements Subcommand {
     @Option(names = "--partitions", paramLabel = "N", description = "Default: 200, and as for `up` for bare.")
     private @Nullable Integer partitions;
 
-    @Option(names = "--spread", paramLabel = "N", description = "Partitions for each tenant. Default: as for `up`.")
+    @Option(names = "--spread", paramLabel = "N", description = "Logs for each tenant. Default: as for `up`.")
     private @Nullable Integer spread;
 
     @Option(names = "--ledger-shards", paramLabel = "N", description = "Default: as for `up`.")
@@ -312,8 +312,8 @@ public final class BenchCommand implements Subcommand {
 
     private List<String> notes(Settings settings, long warmUpS) {
         return List.of(
-                "%d nodes, %d partitions, windows of %s, fsync before each ack. The log is trimmed as soon as it can be."
-                        .formatted(nodes, settings.partitions(), windows),
+                "%d nodes, %d partitions in %d logs, windows of %s, fsync before each ack. The log is trimmed as soon as it can be."
+                        .formatted(nodes, settings.partitions(), settings.logs(), windows),
                 "The first %d s are left out as warm-up. Lateness is %s, so identities were %s."
                         .formatted(
                                 warmUpS,

@@ -3,7 +3,6 @@ package dev.switchyard.cli.local;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.setup.Founding;
 import dev.switchyard.cli.setup.Members;
-import dev.switchyard.cli.setup.SettingsOptions;
 import dev.switchyard.core.control.FirstJob;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Retention;
@@ -33,10 +32,6 @@ public record ClusterSpec(
     /** Without TLS, and with the default retention. */
     public static ClusterSpec of(int nodes, int port, Settings settings) {
         return new ClusterSpec(nodes, port, settings, Retention.defaults(settings), false);
-    }
-
-    public static int defaultPartitions(int nodes) {
-        return SettingsOptions.defaultPartitions(nodes);
     }
 
     static void checkNodes(int nodes, int port) {

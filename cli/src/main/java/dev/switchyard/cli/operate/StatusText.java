@@ -30,7 +30,8 @@ final class StatusText {
                                         .collect(Collectors.joining(",")),
                                 Durations.format(settings.latenessS()),
                                 Durations.format(settings.graceS()),
-                                Text.count(settings.partitions(), "partition")
+                                Text.count(settings.partitions(), "partition") + " in "
+                                        + Text.count(settings.logs(), "log")
                                         + (settings.ledgerShards() == 1
                                                 ? ""
                                                 : ", " + settings.ledgerShards() + " ledger shards"))

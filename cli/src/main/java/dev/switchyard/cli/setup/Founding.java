@@ -34,7 +34,7 @@ public record Founding(Charter charter, String token) {
         }
         String token = newToken();
         Charter charter = new Charter(
-                Charter.formatFor(settings, firstJob),
+                Charter.FORMAT,
                 UUID.randomUUID().toString(),
                 secret(),
                 RANDOM.nextLong(),

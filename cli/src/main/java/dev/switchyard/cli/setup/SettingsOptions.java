@@ -11,11 +11,21 @@ import picocli.CommandLine.Option;
 
 /** The options for what is fixed when a cluster is founded. */
 public final class SettingsOptions {
+    private static final int LOGS_A_NODE = 2;
+    private static final int PARTITIONS_A_LOG = 64;
+
     @Option(
             names = "--partitions",
             paramLabel = "N",
-            description = "Input logs. Default: 2 for each node, and at least 6.")
+            description =
+                    "Units of routing, and the most logs that the cluster can have. Default: up to 64 for each log.")
     private @Nullable Integer partitions;
+
+    @Option(
+            names = "--logs",
+            paramLabel = "N",
+            description = "Replicated logs that carry the partitions. Default: 2 for each node.")
+    private @Nullable Integer logs;
 
     @Option(
             names = "--windows",
@@ -39,15 +49,13 @@ public final class SettingsOptions {
     @Option(
             names = "--spread",
             paramLabel = "N",
-            description =
-                    "Over how many partitions one tenant's events are spread. Default: partitions / 12, from 1 to 4.")
+            description = "Over how many logs one tenant's events are spread. Default: logs / 12, from 1 to 4.")
     private @Nullable Integer spread;
 
     @Option(
             names = "--ledger-shards",
             paramLabel = "N",
-            description =
-                    "How many groups share the totals. Default: 1 up to 200 partitions, then up to 1 for each 20.")
+            description = "How many groups share the totals. Default: 1 up to 200 logs, then up to 1 for each 20.")
     private @Nullable Integer ledgerShards;
 
     @Option(
@@ -69,12 +77,19 @@ public final class SettingsOptions {
         return awaitsRestore;
     }
 
-    public static int defaultPartitions(int nodes) {
-        return Math.max(6, 2 * nodes);
+    public Settings settings(int nodes) {
+        int logCount = logs != null ? logs : defaultLogs(nodes);
+        int partitionCount = logCount;
+        while (partitionCount < PARTITIONS_A_LOG * logCount && 2 * partitionCount <= Settings.MAX_PARTITIONS) {
+            partitionCount *= 2;
+        }
+        return over(Settings.of(List.of(60L, 3600L), 900, 300, 2, 1), logCount, partitionCount);
     }
 
-    public Settings settings(int nodes) {
-        return over(Settings.of(List.of(60L, 3600L), 900, 300, 2, defaultPartitions(nodes)));
+    /** With fewer than two partitions for each log, some logs would carry twice as much as others. */
+    private int defaultLogs(int nodes) {
+        int usual = LOGS_A_NODE * Math.max(Founding.REPLICAS, nodes);
+        return partitions != null && partitions < 2 * usual ? partitions : usual;
     }
 
     public Retention retention(Settings settings) {
@@ -87,25 +102,31 @@ public final class SettingsOptions {
 
     /** Whether an option was given that differs from a cluster's stored settings. */
     public boolean contradict(Settings stored) {
-        Settings asked = over(stored);
-        return asked.partitions() != stored.partitions()
-                || !asked.equals(stored.withSpread(asked.spread()).withLedgerShards(asked.ledgerShards()))
+        if ((partitions != null && partitions != stored.partitions()) || (logs != null && logs != stored.logs())) {
+            return true;
+        }
+        Settings times = over(stored, stored.logs(), stored.partitions());
+        return !times.windowsS().equals(stored.windowsS())
+                || times.latenessS() != stored.latenessS()
+                || times.maxFutureS() != stored.maxFutureS()
+                || times.graceS() != stored.graceS()
                 || (spread != null && spread != stored.spread())
                 || (ledgerShards != null && ledgerShards != stored.ledgerShards());
     }
 
-    private Settings over(Settings base) {
+    private Settings over(Settings base, int logCount, int usualPartitions) {
         try {
             Settings settings = Settings.of(
-                    windows == null
-                            ? base.windowsS()
-                            : windows.stream()
-                                    .map(size -> seconds("--windows", size, 0))
-                                    .toList(),
-                    seconds("--lateness", lateness, base.latenessS()),
-                    seconds("--max-future", maxFuture, base.maxFutureS()),
-                    seconds("--grace", grace, base.graceS()),
-                    Objects.requireNonNullElse(partitions, base.partitions()));
+                            windows == null
+                                    ? base.windowsS()
+                                    : windows.stream()
+                                            .map(size -> seconds("--windows", size, 0))
+                                            .toList(),
+                            seconds("--lateness", lateness, base.latenessS()),
+                            seconds("--max-future", maxFuture, base.maxFutureS()),
+                            seconds("--grace", grace, base.graceS()),
+                            logCount)
+                    .withPartitions(Objects.requireNonNullElse(partitions, usualPartitions));
             settings = spread == null ? settings : settings.withSpread(spread);
             return ledgerShards == null ? settings : settings.withLedgerShards(ledgerShards);
         } catch (IllegalArgumentException e) {

@@ -47,12 +47,12 @@ public final class Router implements AutoCloseable {
     private final ScheduledExecutorService loop = Loops.start("router");
     private volatile boolean closed;
 
-    public Router(int partitions, int spread, Leaders leaders, Carrier carrier, RoutingPolicy policy) {
+    public Router(Partitioner partitioner, Leaders leaders, Carrier carrier, RoutingPolicy policy) {
         this.leaders = leaders;
         this.carrier = carrier;
         this.policy = policy;
-        partitioner = new Partitioner(partitions, spread);
-        routes = IntStream.range(0, partitions)
+        this.partitioner = partitioner;
+        routes = IntStream.range(0, partitioner.logs())
                 .mapToObj(partition -> new Route(partition, policy, heldBytes))
                 .toList();
     }

@@ -71,7 +71,7 @@ final class Split {
             if (!reader.next()) {
                 throw new MalformedException("the run has fewer events than was said");
             }
-            int partition = partitioner.partition(reader);
+            int partition = partitioner.log(reader);
             if (shareNumbers[partition] == 0) {
                 partitions[shares] = partition;
                 shareNumbers[partition] = (short) ++shares;

@@ -34,7 +34,8 @@ class RouterTest {
     void aPartitionWithoutALeaderFillsOnlyItsShareOfAGatewayAndEndsUnknown() {
         RoutingPolicy policy = RoutingPolicy.forGateway(Duration.ofHours(1), 40L * EVENT.length());
         List<CompletableFuture<BatchResult>> results;
-        try (Router router = new Router(1, 1, group -> null, (address, runs) -> List.of(), policy)) {
+        try (Router router =
+                new Router(new Partitioner(1, 1, 1), group -> null, (address, runs) -> List.of(), policy)) {
             results = Stream.generate(() -> router.submit(EVENT, 1, Map.of()))
                     .limit(30)
                     .toList();
@@ -47,7 +48,8 @@ class RouterTest {
     @Test
     void anEventThatNeverLeftIsUnknownButNotInDoubt() {
         RoutingPolicy policy = RoutingPolicy.forClient(Duration.ofMillis(50));
-        try (Router router = new Router(1, 1, group -> null, (address, runs) -> List.of(), policy)) {
+        try (Router router =
+                new Router(new Partitioner(1, 1, 1), group -> null, (address, runs) -> List.of(), policy)) {
             assertThat(router.submit(EVENT, 1, Map.of()).join().get(0))
                     .isEqualTo(new SendResult(Verdict.UNKNOWN, null, false, Setback.NO_LEADER.message()));
         }
@@ -64,8 +66,8 @@ class RouterTest {
         };
         Verdicts accepted = new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {Verdict.ACCEPTED.code()});
         Carrier carrier = (address, runs) -> List.of(CompletableFuture.completedFuture(accepted));
-        try (Router router =
-                new Router(1, 1, leaders, carrier, RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 20))) {
+        try (Router router = new Router(
+                new Partitioner(1, 1, 1), leaders, carrier, RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 20))) {
             assertThat(router.submit(EVENT, 1, Map.of()).join().verdict(0)).isEqualTo(Verdict.UNKNOWN);
             broken.set(false);
             assertThat(router.submit(EVENT, 1, Map.of()).join().verdict(0)).isEqualTo(Verdict.ACCEPTED);
@@ -76,8 +78,11 @@ class RouterTest {
     void anAnswerOfTheWrongLengthIsNotBelieved() {
         Verdicts tooMany = new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {1, 1});
         Carrier carrier = (address, runs) -> List.of(CompletableFuture.completedFuture(tooMany));
-        try (Router router =
-                new Router(1, 1, group -> "a:1", carrier, RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 20))) {
+        try (Router router = new Router(
+                new Partitioner(1, 1, 1),
+                group -> "a:1",
+                carrier,
+                RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 20))) {
             BatchResult result = router.submit(EVENT, 1, Map.of()).join();
             assertThat(result.verdict(0)).isEqualTo(Verdict.UNKNOWN);
             assertThat(result.wasInDoubt(0)).isTrue();
@@ -95,7 +100,7 @@ class RouterTest {
             return runs.stream().map(run -> new CompletableFuture<Verdicts>()).toList();
         };
         RoutingPolicy policy = RoutingPolicy.forGateway(Duration.ofSeconds(2), 256 << 20);
-        try (Router router = new Router(1, 1, group -> "a:1", silent, policy)) {
+        try (Router router = new Router(new Partitioner(1, 1, 1), group -> "a:1", silent, policy)) {
             router.submit(request.bytes(), count, Map.of()).join();
         }
         assertThat(unansweredBytes.get()).isBetween(1L, 6L << 20);
@@ -103,13 +108,13 @@ class RouterTest {
 
     @Test
     void eachEventGetsItsOwnVerdictAmongRefusedOnesAndAcrossChunks() {
-        Partitioner partitioner = new Partitioner(7, 2);
+        Partitioner partitioner = new Partitioner(7, 7, 2);
         Carrier byTime = (address, runs) -> runs.stream()
                 .map(run -> {
                     Encoder codes = new Encoder();
                     assertThat(run.events().length()).isLessThanOrEqualTo(Chunk.MAX_BYTES);
                     for (EventReader event = new EventReader(run.events()); event.next(); ) {
-                        assertThat(partitioner.partition(event)).isEqualTo(run.partition());
+                        assertThat(partitioner.log(event)).isEqualTo(run.partition());
                         codes.putByte((int) event.timeNanos());
                     }
                     return CompletableFuture.completedFuture(new Verdicts(
@@ -131,8 +136,11 @@ class RouterTest {
                 EventFormat.write(run, expected.get(event).code(), name, name, name, name, new Amount(), rest);
             }
         }
-        try (Router router =
-                new Router(7, 2, group -> "a:1", byTime, RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 30))) {
+        try (Router router = new Router(
+                new Partitioner(7, 7, 2),
+                group -> "a:1",
+                byTime,
+                RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 30))) {
             BatchResult result =
                     router.submit(run.bytes(), expected.size(), refused).join();
             assertThat(IntStream.range(0, result.size()).mapToObj(result::verdict))
@@ -148,7 +156,7 @@ class RouterTest {
         List<Route.Flight> flights = new ArrayList<>();
         List<Delivery> deliveries = List.of(new Delivery(1, Map.of()), new Delivery(1, Map.of()));
         for (Delivery delivery : deliveries) {
-            route.intake.add(new Split(EVENT, delivery, new Partitioner(1, 1), 1), 0, 0);
+            route.intake.add(new Split(EVENT, delivery, new Partitioner(1, 1, 1), 1), 0, 0);
             route.advance("a:1", 0, flights::add);
         }
         route.advance("a:1", 2_500, flights::add);
@@ -194,7 +202,7 @@ class RouterTest {
     }
 
     private static void offer(Route route, Bytes run, int count, long nowMs, List<Route.Flight> flights) {
-        route.intake.add(new Split(run, new Delivery(count, Map.of()), new Partitioner(1, 1), 1), 0, nowMs);
+        route.intake.add(new Split(run, new Delivery(count, Map.of()), new Partitioner(1, 1, 1), 1), 0, nowMs);
         route.advance("a:1", nowMs, flights::add);
     }
 

@@ -7,6 +7,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdicts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ class WireFuzzTest {
 
     @Test
     void layoutsAndClaimsSurviveTheWire() {
-        Layout layout = new Layout(200, 4, CLAIMS);
+        Layout layout = new Layout(new Partitioner(200, 200, 4), CLAIMS);
         assertThat(Layout.decode(layout.encode())).isEqualTo(layout);
         fuzz(layout.encode(), Layout::decode);
         fuzz(Claim.encode(CLAIMS), Claim::decode);

@@ -33,14 +33,6 @@ public record Charter(
         firstJob = Objects.requireNonNullElse(firstJob, FirstJob.STOCK);
     }
 
-    /** The oldest format that can say it: format 1 knows no sharded ledger, and format 2 only the stock job. */
-    public static int formatFor(Settings settings, FirstJob firstJob) {
-        if (!firstJob.isSameAs(FirstJob.STOCK)) {
-            return FORMAT;
-        }
-        return settings.ledgerShards() == 1 ? 1 : 2;
-    }
-
     /** Of a cluster with no past, and the stock job. */
     public Charter(
             int format,

@@ -25,7 +25,7 @@ final class Placement {
         Map<String, Integer> load = new HashMap<>();
         List<GroupId> groups = new ArrayList<>(List.of(GroupId.CONTROL, GroupId.LEDGER));
         groups.addAll(settings.shardGroups());
-        IntStream.range(0, settings.partitions()).mapToObj(GroupId::partition).forEach(groups::add);
+        IntStream.range(0, settings.logs()).mapToObj(GroupId::partition).forEach(groups::add);
         for (GroupId group : groups) {
             List<Member> chosen = new ArrayList<>();
             while (chosen.size() < REPLICAS) {

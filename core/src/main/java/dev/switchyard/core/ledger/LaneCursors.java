@@ -23,7 +23,7 @@ final class LaneCursors {
 
     LaneCursors(Settings settings, long timeS) {
         shards = settings.ledgerShards();
-        cursorsS = new long[settings.partitions()];
+        cursorsS = new long[settings.logs()];
         Arrays.fill(cursorsS, timeS);
     }
 

@@ -57,7 +57,7 @@ final class Admission {
         this.partition = partition;
         this.key = key;
         this.identities = identities;
-        partitioner = new Partitioner(settings.partitions(), settings.spread());
+        partitioner = settings.partitioner();
         parking = new ParkingShares(settings, room);
         block = new BlockWriter(key);
         backfill = new BackfillWriter(key);
@@ -135,7 +135,7 @@ final class Admission {
                 bucket = bucket != BlockWriter.INVALID ? bucket : block.numberAnew(start, reread(run, i));
             }
             // In any other partition it would miss its original and count twice.
-            valid[i] = bucket != BlockWriter.INVALID && partitioner.partition(bucket, shifts[i]) == partition;
+            valid[i] = bucket != BlockWriter.INVALID && partitioner.log(bucket, shifts[i]) == partition;
         }
     }
 

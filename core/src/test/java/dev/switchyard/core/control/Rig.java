@@ -316,7 +316,7 @@ final class Rig {
                 .flatMap(each -> each.lanes().stream())
                 .distinct()
                 .forEach(lane -> {
-                    long[] cursorsS = new long[settings.partitions()];
+                    long[] cursorsS = new long[settings.logs()];
                     Arrays.fill(cursorsS, frozenAtS.getOrDefault(lane, timeS));
                     long busyUntilS = routing.busyUntilS(lane, timeS, settings);
                     lanes.add(new LedgerSummary.LaneProgress(lane, cursorsS, busyUntilS, cursorsS[0] >= busyUntilS));

@@ -91,7 +91,7 @@ public final class Audits {
                                 + " is retired or was never deployed: deploy its build under a new name, and audit with that version");
             }
             builds.put(name, build.id());
-            for (int partition = 0; partition < settings.partitions(); partition++) {
+            for (int partition = 0; partition < settings.logs(); partition++) {
                 orders.add(new Replay(
                         partition,
                         name,

@@ -107,7 +107,7 @@ final class Restatement {
     }
 
     private void check() {
-        IntStream.range(0, settings.partitions())
+        IntStream.range(0, settings.logs())
                 .mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
                 .toList()
                 .forEach(CompletableFuture::join);
@@ -200,7 +200,7 @@ final class Restatement {
 
     /** With just the backfilled events that the cut's adjustments hold, so that both sides count the same events. */
     private WindowTables computeAgain(Piece piece, RemoteAdjustments.Cut cut) throws TooLarge {
-        List<Replay> replays = IntStream.range(0, settings.partitions())
+        List<Replay> replays = IntStream.range(0, settings.logs())
                 .mapToObj(partition -> new Replay(
                         partition,
                         version,

@@ -72,7 +72,7 @@ public final class Ingest implements AutoCloseable {
         Settings settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
         refusals = new Refusals(config.data(), config.self().name(), peers, link);
-        int partitions = settings.partitions();
+        int partitions = settings.logs();
         submissions = new Submissions(partitions, loop);
         local = refusals.around(ingress);
         fromClients = refusals.around((partition, events) -> ClientCheck.submit(ingress, partition, events));
@@ -83,14 +83,12 @@ public final class Ingest implements AutoCloseable {
         RoutingPolicy policy = RoutingPolicy.forGateway(
                 GATEWAY_PATIENCE,
                 Math.min(MAX_GATEWAY_BYTES, Runtime.getRuntime().maxMemory() / 16));
-        toLeaders =
-                new Router(partitions, settings.spread(), leaders, carrier(self, local, new RpcCarrier(peers)), policy);
+        toLeaders = new Router(settings.partitioner(), leaders, carrier(self, local, new RpcCarrier(peers)), policy);
         Carrier backfills = carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL));
-        backfillToLeaders = new Router(partitions, settings.spread(), leaders, backfills, policy);
+        backfillToLeaders = new Router(settings.partitioner(), leaders, backfills, policy);
         relay = new Relay(toLeaders);
         toRelays = new Router(
-                partitions,
-                settings.spread(),
+                settings.partitioner(),
                 Relay.chosenBy(self, partitions, leaders),
                 carrier(self, relay, new RpcCarrier(peers, IngestProtocol.RELAY)),
                 policy);

@@ -32,7 +32,7 @@ final class AdjustmentQuestions {
                 LedgerWire.ADJUST, in -> adjust(AdjustmentSlice.read(in)),
                 LedgerWire.ADJUSTMENT_PAGE, in -> page(in.getJson(RemoteAdjustments.PageQuery.class), in.getVarint()),
                 LedgerWire.ADJUSTMENT_BLOCKS, in -> blocks(in.getJson(RemoteAdjustments.Span.class)),
-                LedgerWire.ADJUSTMENT_CUT, in -> cut(settings.partitions()),
+                LedgerWire.ADJUSTMENT_CUT, in -> cut(settings.logs()),
                 LedgerWire.ADJUSTMENT_FRAMES, in -> frames(in.getVarint(), in.getVarint()));
     }
 

@@ -12,7 +12,6 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.GroupId;
-import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
@@ -136,7 +135,7 @@ final class MockNodes implements AutoCloseable {
     }
 
     int partitionOf(EventReader event) {
-        return new Partitioner(PARTITIONS, settings.spread()).partition(event);
+        return settings.partitioner().log(event);
     }
 
     @Override

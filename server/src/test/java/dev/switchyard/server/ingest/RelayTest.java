@@ -13,6 +13,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
@@ -85,7 +86,7 @@ class RelayTest {
         Carrier carrier = (address, runs) -> runs.stream()
                 .map(run -> CompletableFuture.completedFuture(leader.apply(run.events())))
                 .toList();
-        return new Router(1, 1, leaders, carrier, RoutingPolicy.forGateway(patience, 1 << 28));
+        return new Router(new Partitioner(1, 1, 1), leaders, carrier, RoutingPolicy.forGateway(patience, 1 << 28));
     }
 
     /** Of a kilobyte each, and told apart by their times. */

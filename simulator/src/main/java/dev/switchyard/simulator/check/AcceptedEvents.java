@@ -41,8 +41,7 @@ public final class AcceptedEvents {
 
     AcceptedEvents(Settings settings) {
         this.settings = settings;
-        partitions =
-                Stream.generate(Partition::new).limit(settings.partitions()).toList();
+        partitions = Stream.generate(Partition::new).limit(settings.logs()).toList();
     }
 
     public void sent(Usage event) {

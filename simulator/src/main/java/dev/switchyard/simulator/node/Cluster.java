@@ -47,7 +47,7 @@ public final class Cluster {
         control = found(GroupId.CONTROL, roster, observer, ControlReplica::new);
         Stream.concat(Stream.of(GroupId.LEDGER), charter.settings().shardGroups().stream())
                 .forEach(group -> ledgers.put(group, found(group, roster, observer, LedgerReplica::new)));
-        partitions = IntStream.range(0, charter.settings().partitions())
+        partitions = IntStream.range(0, charter.settings().logs())
                 .mapToObj(partition -> found(GroupId.partition(partition), roster, observer, PartitionReplica::new))
                 .toList();
         nodes.forEach(node -> node.machine.start(true));
