@@ -22,9 +22,15 @@ public record BackfillRun(String version, Task task, Checkpoint from, List<Bytes
     /** What a run's rows may add up to. */
     public static final int MAX_ROW_BYTES = 16 << 20;
 
-    /** The entries have the indexes from 0 on, and the last one brings the only commit. */
-    static BackfillRun of(String version, Task task, Routing routing, List<EventBlock> blocks, Settings settings) {
-        Advance flush = new Advance(0, routing.newestNumber(), List.of(), new long[] {settings.flushS()});
+    /**
+     * The entries have the indexes from 0 on, and the last one brings the only commit.
+     *
+     * @param latestS the windows of all the events have opened by then
+     */
+    static BackfillRun of(
+            String version, Task task, Routing routing, List<EventBlock> blocks, long latestS, Settings settings) {
+        Advance flush = new Advance(
+                0, routing.newestNumber(), List.of(), new long[] {Math.max(0, latestS) + settings.flushS()});
         List<Bytes> entries = new ArrayList<>();
         for (EventBlock block : blocks) {
             Advance advance = entries.size() == blocks.size() - 1 ? flush : null;

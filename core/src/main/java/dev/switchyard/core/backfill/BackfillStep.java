@@ -129,7 +129,11 @@ final class BackfillStep {
 
     BackfillRun run(Part part, int partition, long attempt) {
         Task task = new Task(Lane.owner(part.owner), partition, 0, attempt, null);
-        return BackfillRun.of(part.version, task, routing, blocks, settings);
+        long latestS = billings.keySet().stream()
+                .mapToLong(owned -> owned.window.startS())
+                .max()
+                .orElse(0);
+        return BackfillRun.of(part.version, task, routing, blocks, latestS, settings);
     }
 
     /** Gives each row to the windows in which the part's owner has its bucket. */
