@@ -47,11 +47,14 @@ record HttpUser(ClusterApi api) {
 
     /** Sends until every event has a verdict, and returns those. Fails if one is refused. */
     List<String> send(List<?> events) {
+        return send("/v1/events", events);
+    }
+
+    List<String> send(String path, List<?> events) {
         List<String> statuses = new ArrayList<>();
         TestCluster.await("the events have verdicts", () -> {
             try {
-                return statuses.addAll(
-                        api.post("/v1/events", events, JsonNode.class).findValuesAsText("status"));
+                return statuses.addAll(api.post(path, events, JsonNode.class).findValuesAsText("status"));
             } catch (ApiException e) {
                 assertThat(e.status()).as(e.getMessage()).isIn(0, 429, 503);
                 return false;

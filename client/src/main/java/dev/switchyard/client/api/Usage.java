@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * One tenant's windows over a span of time.
  *
  * @param totals by meter; null unless every window is final
+ * @param adjustedTotals the same, with the windows' adjustments so far
  */
 public record Usage(
         String status,
         boolean sealed,
         List<Part> windows,
-        @Nullable List<MeterTotal> totals) {
+        @Nullable List<MeterTotal> totals,
+        @Nullable List<MeterTotal> adjustedTotals) {
     public record Part(
             Instant start,
             String status,

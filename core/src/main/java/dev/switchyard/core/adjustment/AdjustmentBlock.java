@@ -67,17 +67,6 @@ public record AdjustmentBlock(
                 .toList();
     }
 
-    /** One window's rows after its adjustments, given in order. They can then be merged with other windows'. */
-    public static Bytes applied(Bytes rows, List<AdjustmentBlock> adjustments) {
-        if (adjustments.isEmpty()) {
-            return rows;
-        }
-        RowTable adjusted = new RowTable();
-        adjusted.addAll(rows);
-        adjustments.forEach(block -> adjusted.addAll(block.rows));
-        return adjusted.encode();
-    }
-
     private static Map<Integer, Encoder> byBucket(Bytes rows) {
         Map<Integer, Encoder> buckets = new TreeMap<>();
         SortedRows sorted = new SortedRows(List.of(rows));

@@ -4,7 +4,10 @@ import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Window;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Adds a window's adjustments to its rows while those pass by. An adjustment may replace, so it must come after its own
@@ -19,6 +22,13 @@ final class AdjustedRows {
     AdjustedRows(List<AdjustmentBlock> adjustments) {
         this.adjustments = adjustments;
         adjustments.forEach(block -> adjusted.addAll(block.rows()));
+    }
+
+    /** For each window that has any of these adjustments. */
+    static Map<Window, AdjustedRows> byWindow(List<AdjustmentBlock> adjustments) {
+        return adjustments.stream()
+                .collect(Collectors.groupingBy(
+                        AdjustmentBlock::window, Collectors.collectingAndThen(Collectors.toList(), AdjustedRows::new)));
     }
 
     /** Those rows of one of the window's blocks that no adjustment changes. */

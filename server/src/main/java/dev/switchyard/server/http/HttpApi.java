@@ -49,7 +49,7 @@ public final class HttpApi implements AutoCloseable {
         routes.add(new EventsRoute(node, limits, decoders).route());
         routes.add(new UndecodableRoute(node).route());
         routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers, node.reads()).routes());
-        routes.add(new UsageRoute(node.settings(), node.reads()).route());
+        routes.add(new UsageRoute(node.settings(), node.ledger(), node.reads()).route());
         routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers.prompt()).routes());
         routes.addAll(new ControlRoutes(node.control(), renderers.prompt()).routes());
         routes.addAll(new MonitoringRoutes(node, renderers.prompt()).routes());

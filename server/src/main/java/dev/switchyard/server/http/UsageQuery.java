@@ -10,16 +10,20 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.WindowRead;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
-/** One tenant's windows, each in a group of its own, and their sum in the group after them. */
-record UsageQuery(Window first, int count, Selection rows, boolean incompleteWanted) implements RowReads.Query {
+/** One tenant's windows, each in a group of its own. The next group has their sum, and the last their adjusted sum. */
+record UsageQuery(Window first, int count, Selection rows, boolean incompleteWanted, Map<Window, AdjustedRows> adjusted)
+        implements RowReads.Query {
     private record Overall(String status, boolean sealed) {}
 
     @Override
     public void sort(int window, Bytes block, RowSorter sorter) {
         sorter.add(window, block);
         sorter.add(count, block);
+        AdjustedRows changes = adjusted.get(new Window(first.sizeS(), first.startS() + window * first.sizeS()));
+        sorter.add(count + 1, changes == null ? block : changes.unchanged(block));
     }
 
     @Override
@@ -34,6 +38,7 @@ record UsageQuery(Window first, int count, Selection rows, boolean incompleteWan
         boolean complete = windows.stream().noneMatch(window -> window.rows().origin() == Origin.INCOMPLETE);
         Overall overall = new Overall(!allFinal ? "pending" : complete ? "final" : "incomplete", allSealed && complete);
 
+        adjusted.values().forEach(changes -> sorted.add(count + 1, changes.changed()));
         JsonParts json = new JsonParts();
         PageCursor groups = new PageCursor(sorted.pages());
         Source<JsonParts.Step> fields = json.array(
@@ -41,7 +46,8 @@ record UsageQuery(Window first, int count, Selection rows, boolean incompleteWan
                 Source.<Integer>of(IntStream.range(0, windows.size()).boxed().toList())
                         .flatMap(i -> WindowReply.steps(json, windows.get(i), false, groups.sorted(i))));
         if (allFinal) {
-            fields = fields.then(() -> json.array("totals", json.meterTotals(groups.sorted(count))));
+            fields = fields.then(() -> json.array("totals", json.meterTotals(groups.sorted(count))))
+                    .then(() -> json.array("adjusted_totals", json.meterTotals(groups.sorted(count + 1))));
         }
         return json.parts(json.object(overall, fields));
     }

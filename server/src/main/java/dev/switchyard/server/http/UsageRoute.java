@@ -1,10 +1,13 @@
 package dev.switchyard.server.http;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.server.ledger.LedgerClient;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,10 +17,12 @@ final class UsageRoute {
     private static final int MAX_WINDOWS = 50_000;
 
     private final Settings settings;
+    private final LedgerClient ledger;
     private final RowReads reads;
 
-    UsageRoute(Settings settings, RowReads reads) {
+    UsageRoute(Settings settings, LedgerClient ledger, RowReads reads) {
         this.settings = settings;
+        this.ledger = ledger;
         this.reads = reads;
     }
 
@@ -38,10 +43,16 @@ final class UsageRoute {
         if (count > MAX_WINDOWS) {
             throw Problem.badRequest("that is " + count + " windows, and one call reads at most " + MAX_WINDOWS);
         }
-        return reads.answer(
-                request,
-                new UsageQuery(
-                        new Window(sizeS, fromS), (int) count, Selection.of(tenant), request.flag("incomplete")));
+        Window first = new Window(sizeS, fromS);
+        boolean incomplete = request.flag("incomplete");
+        return ledger.adjustmentsOf(tenant, first, (int) count).thenCompose(found -> {
+            List<AdjustmentBlock> adjustments = found.orElseThrow(() ->
+                    Problem.badRequest("this span has more adjustments than one call reads; ask for a shorter one"));
+            return reads.answer(
+                    request,
+                    () -> new UsageQuery(
+                            first, (int) count, Selection.of(tenant), incomplete, AdjustedRows.byWindow(adjustments)));
+        });
     }
 
     /** A bound that was moved to fit would give a sealed total for a span that nobody asked for. */

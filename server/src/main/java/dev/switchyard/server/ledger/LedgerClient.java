@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
@@ -18,6 +19,9 @@ public interface LedgerClient {
 
     /** Any number of rows, of consecutive windows. If there are several, their headers may lack the ticks of amendments. */
     CompletableFuture<List<WindowRead>> read(Window first, int count, Selection rows, RowSink sink);
+
+    /** One tenant's adjustments of {@code count} consecutive windows, in order. Empty if they are too many for one reply. */
+    CompletableFuture<Optional<List<AdjustmentBlock>>> adjustmentsOf(String tenant, Window first, int count);
 
     /** The epoch that fixed the window's owners; empty if it has not opened. */
     CompletableFuture<Optional<Epoch>> owners(Window window);

@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.core.ledger.Selection;
@@ -113,6 +114,12 @@ public final class RemoteLedger implements LedgerClient {
                 LedgerWire.SUMMARY,
                 LedgerCalls.NO_BODY,
                 reply -> Json.decode(reply, LedgerSummary.class));
+    }
+
+    @Override
+    public CompletableFuture<Optional<List<AdjustmentBlock>>> adjustmentsOf(String tenant, Window first, int count) {
+        long untilS = first.startS() + count * first.sizeS();
+        return adjustments().blocks(new RemoteAdjustments.Span(first, untilS, Selection.of(tenant), 0, Long.MAX_VALUE));
     }
 
     public RemoteAdjustments adjustments() {

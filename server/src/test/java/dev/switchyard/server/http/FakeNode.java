@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -56,6 +57,7 @@ final class FakeNode implements AutoCloseable {
                 call -> call[0].toString().startsWith("operator")
                         ? new Grant((String) call[0], Grant.Role.OPERATE, null)
                         : null);
+        answer("adjustmentsOf", Optional.of(List.of()));
         judgeAs(false, Verdict.ACCEPTED);
         HttpApi.Services services = new HttpApi.Services(
                 SETTINGS,

@@ -1,0 +1,193 @@
+package dev.switchyard.system;
+
+import static dev.switchyard.system.Biller.end;
+import static dev.switchyard.system.Biller.event;
+import static dev.switchyard.system.Biller.start;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.client.api.Adjustments;
+import dev.switchyard.client.api.ApiException;
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.protocol.Window;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class RestateTest {
+    /** With so little memory that 200 tenants' windows are restated in several pieces. */
+    @RegisterExtension
+    static final TestCluster CLUSTER =
+            TestCluster.of(3, Biller.SHARDED).withJavaOptions("-Dswitchyard.restateBytes=12000");
+
+    private static final String METERS = """
+            [{"name": "peak", "type": "vm", "value": "%s", "aggregate": "max"},
+             {"name": "users", "type": "vm", "value": "%s", "aggregate": "distinct"}]""";
+
+    private final Biller biller = new Biller(CLUSTER);
+    private final HttpUser user = biller.user();
+
+    private static Cli restate(Window span, String version, String... more) {
+        Stream<Object> call =
+                Stream.of("restate", "--from", start(span), "--to", end(span), "--with", version, "--json");
+        return CLUSTER.run(Stream.concat(call, Stream.of(more)).toArray());
+    }
+
+    private static long recorded(Cli restated) {
+        return restated.exits(0).json().get("adjustments").asLong();
+    }
+
+    @Test
+    @Order(1)
+    void restatingRecordsTheDifferenceOnceAndLeavesTheSealedReply() {
+        CLUSTER.done("deploy", "bad", "--set", "scale=10");
+        Window large = biller.rampAndAwaitLarge("bad");
+        user.send(HttpUser.events("first", 200, start(large)));
+        assertThat(restate(large, "v1").exits(1).stdout()).contains("is not sealed yet");
+        JsonNode sealed = user.awaitSealed(large);
+        biller.backfill(List.of(event("tenant-0", start(large).plusSeconds(4), 2)));
+        biller.awaitAdjustments("tenant-0", 2);
+        assertThat(biller.invoice("tenant-0", large)).isEqualTo("calls 1 15 / calls 2 35");
+
+        assertThat(recorded(restate(large, "bad"))).isZero();
+        assertThat(recorded(restate(large, "v1", "--dry-run"))).isEqualTo(401);
+        assertThat(biller.adjustments(null)).hasSize(2);
+        assertThat(recorded(restate(large, "v1"))).isEqualTo(401);
+        assertThat(recorded(restate(large, "v1"))).isZero();
+
+        assertThat(biller.invoice("tenant-0", large)).isEqualTo("calls 1 15 / calls 2 3.5");
+        assertThat(biller.awaitAdjustments("tenant-199", 2))
+                .containsExactly("2s 0 -13.5 restated v1", "10s 0 -13.5 restated v1");
+        assertThat(user.get(large, "")).isEqualTo(sealed);
+        assertThat(restate(new Window(3, large.startS()), "v1").stdout()).contains("the nearest are");
+    }
+
+    @Test
+    @Order(2)
+    void restatingThroughEveryNodeWhileABackfillArrivesCountsEachEventOnce() throws Exception {
+        Window large =
+                Window.containing(10, Instant.parse("2020-01-01T00:00:00Z").getEpochSecond());
+        String path = "/v1/restate?from=" + start(large) + "&to=" + end(large) + "&with=bad";
+        ExecutorService threads = Executors.newCachedThreadPool();
+        AtomicBoolean arriving = new AtomicBoolean(true);
+        Future<Integer> sent = threads.submit(() -> {
+            int count = 0;
+            for (; arriving.get(); count++) {
+                biller.backfill(List.of(event("busy", start(large), 1)));
+            }
+            return count;
+        });
+        try {
+            biller.awaitAdjustments("busy", 2);
+            Endpoints all = CLUSTER.endpoints();
+            List<Callable<JsonNode>> restates = all.urls().stream()
+                    .map(url -> new ClusterApi(new Endpoints(List.of(url), all.token(), null))
+                            .withTimeout(Duration.ofMinutes(1)))
+                    .<Callable<JsonNode>>map(node -> () -> postUntilDone(node, path))
+                    .toList();
+            for (Future<JsonNode> restated : threads.invokeAll(restates)) {
+                restated.get();
+            }
+        } finally {
+            arriving.set(false);
+            threads.shutdown();
+        }
+        int count = sent.get();
+
+        recorded(restate(large, "bad"));
+        assertThat(biller.invoice("busy", large)).isEqualTo(" / calls " + count + " " + 10 * count);
+        assertThat(biller.adjustments("busy"))
+                .filteredOn(each -> each.reason().equals("restated"))
+                .as("v1 billed each event too low, so no difference is negative or changes a count")
+                .allMatch(each -> each.count() == 0 && each.sum().signum() > 0);
+    }
+
+    private static JsonNode postUntilDone(ClusterApi node, String path) {
+        while (true) {
+            try {
+                return node.post(path, Map.of(), JsonNode.class);
+            } catch (ApiException e) {
+                assertThat(e.getMessage()).contains("keep arriving");
+            }
+        }
+    }
+
+    @Test
+    @Order(3)
+    void aBackfillMergesIntoAPeakOrADistinctCountAndRestatingReplacesThem(@TempDir Path folder) throws IOException {
+        CLUSTER.done(
+                "deploy",
+                "wrong",
+                "--meters",
+                Files.writeString(folder.resolve("a"), METERS.formatted("quota", "session")));
+        CLUSTER.done(
+                "deploy",
+                "right",
+                "--meters",
+                Files.writeString(folder.resolve("b"), METERS.formatted("running", "user")));
+        Window large = biller.rampAndAwaitLarge("wrong");
+        user.send(List.of(vm(start(large), 50, 5, "s1", "ann"), vm(start(large).plusSeconds(1), 60, 6, "s2", "ann")));
+        user.awaitSealed(large);
+
+        biller.backfill(List.of(vm(start(large).plusSeconds(6), 70, 4, "s2", "bob")));
+        biller.awaitAdjustments("vms", 4);
+        assertThat(biller.invoice("vms", large)).isEqualTo("peak 2 60, users 2 2 / peak 3 70, users 3 2");
+
+        recorded(restate(large, "right"));
+        assertThat(biller.invoice("vms", large)).isEqualTo("peak 2 60, users 2 2 / peak 3 6, users 3 2");
+        assertThat(recorded(restate(large, "right"))).isZero();
+        List<Adjustments.Adjustment> all = biller.adjustments("vms");
+        assertThat(all.get(all.size() - 1).state()).hasToString("{\"members\":[\"ann\",\"bob\"]}");
+    }
+
+    private static Map<String, Object> vm(Instant time, int quota, int running, String session, String name) {
+        return HttpUser.event(
+                "vms", "vm", time, Map.of("quota", quota, "running", running, "session", session, "user", name));
+    }
+
+    @Test
+    @Order(4)
+    void aBackupBringsEveryAdjustmentToANewClusterAtItsPosition(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("history.backup");
+        CLUSTER.done("backup", file);
+        biller.backfill(List.of(event("second", Instant.parse("2021-01-01T00:00:00Z"), 1)));
+        biller.awaitAdjustments("second", 2);
+        CLUSTER.done("backup", file);
+        List<Adjustments.Adjustment> saved = biller.adjustments(null);
+        Window restated = Window.containing(
+                10, biller.adjustments("tenant-0").get(0).start().getEpochSecond());
+
+        try (TestCluster fresh =
+                TestCluster.awaitingRestore(Biller.SHARDED.withLedgerShards(1)).start()) {
+            fresh.done("restore", file);
+
+            Biller restored = new Biller(fresh);
+            assertThat(restored.adjustments(null)).isEqualTo(saved);
+            assertThat(restored.invoice("tenant-0", restated)).isEqualTo("calls 1 15 / calls 2 3.5");
+            assertThatThrownBy(() -> restored.backfill(List.of(event("second", start(restated), 1))))
+                    .as("the old cluster may have counted it")
+                    .hasMessageContaining("422");
+        }
+    }
+}
