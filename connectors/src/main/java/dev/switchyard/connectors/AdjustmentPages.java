@@ -1,7 +1,6 @@
 package dev.switchyard.connectors;
 
 import dev.switchyard.client.api.Adjustments;
-import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -17,15 +16,7 @@ public final class AdjustmentPages {
     public static void read(ClusterApi api, long after, @Nullable String tenant, Consumer<Adjustments> consumer) {
         long position = after;
         while (true) {
-            Adjustments page;
-            try {
-                page = api.adjustments(position, tenant, PAGE, Duration.ZERO);
-            } catch (ApiException e) {
-                if (e.status() == 404) { // A cluster without the route has none.
-                    return;
-                }
-                throw e;
-            }
+            Adjustments page = api.adjustments(position, tenant, PAGE, Duration.ZERO);
             if (page.next() <= position) {
                 return;
             }

@@ -58,10 +58,13 @@ class BackfillTest {
 
             List<String> sent = IntStream.range(0, TENANTS)
                     .mapToObj(tenant -> "t" + tenant + " " + ALL / TENANTS + " "
-                            + IntStream.range(0, ALL).filter(id -> id % TENANTS == tenant).sum())
+                            + IntStream.range(0, ALL)
+                                    .filter(id -> id % TENANTS == tenant)
+                                    .sum())
                     .sorted()
                     .toList();
-            TestCluster.await("PostgreSQL has the invoice", () -> invoice(postgres, 2).equals(sent));
+            TestCluster.await(
+                    "PostgreSQL has the invoice", () -> invoice(postgres, 2).equals(sent));
             Children.kill(sink);
             List<String> exported = export(start, end);
             postgres.sql("UPDATE switchyard.feed SET adjustment_position = 0");
@@ -71,7 +74,10 @@ class BackfillTest {
             assertThat(invoice(postgres, 2)).isEqualTo(sent);
             assertThat(postgres.sql("SELECT sum(count) FROM switchyard.adjustments GROUP BY window_s"))
                     .containsExactly("" + (ALL - BEFORE), "" + (ALL - BEFORE));
-            assertThat(CLUSTER.run("export", "--window=2s", "--from", start, "--to", end).exits(0).stdout().lines()
+            assertThat(CLUSTER.run("export", "--window=2s", "--from", start, "--to", end)
+                            .exits(0)
+                            .stdout()
+                            .lines()
                             .filter(line -> line.endsWith("\"backfill\""))
                             .mapToLong(line -> Long.parseLong(line.split(",", -1)[8]))
                             .sum())
@@ -90,13 +96,16 @@ class BackfillTest {
         produce(BEFORE, ALL);
         Instant last = Instant.now();
         broker.admin()
-                .alterConsumerGroupOffsets("switchyard", Map.of(new TopicPartition("usage", 0), new OffsetAndMetadata(0)))
+                .alterConsumerGroupOffsets(
+                        "switchyard", Map.of(new TopicPartition("usage", 0), new OffsetAndMetadata(0)))
                 .all()
                 .get();
-        TestCluster.await("they are all too late", () -> CLUSTER.api()
-                .window(Events.window(last.plusSeconds(2)), "-", Duration.ZERO)
-                .state()
-                .sealed());
+        TestCluster.await(
+                "they are all too late",
+                () -> CLUSTER.api()
+                        .window(Events.window(last.plusSeconds(2)), "-", Duration.ZERO)
+                        .state()
+                        .sealed());
         return Instant.ofEpochSecond(Events.window(last).endS());
     }
 
@@ -127,7 +136,10 @@ class BackfillTest {
     }
 
     private static List<String> export(Instant from, Instant to) {
-        return CLUSTER.run("export", "--from", from, "--to", to, "--wait=30s").exits(0).stdout().lines()
+        return CLUSTER.run("export", "--from", from, "--to", to, "--wait=30s")
+                .exits(0)
+                .stdout()
+                .lines()
                 .skip(1)
                 .map(line -> line.replace("\"", "").split(",", -1))
                 .map(cells -> cells[2] + " " + cells[4] + " " + cells[5])

@@ -41,8 +41,10 @@ class PeriodExportTest {
     @Test
     void aPeriodMergesEveryAggregateAcrossSizesBackfillsAndRestatementsInASmallHeap() throws Exception {
         deploy("v2", "running");
-        Instant ramped = Instant.parse(CLUSTER.done("ramp", "set", "v2", 100).get("effective_from").asText());
-        large = Instant.ofEpochSecond(Window.containing(4, ramped.getEpochSecond() + 4).endS());
+        Instant ramped = Instant.parse(
+                CLUSTER.done("ramp", "set", "v2", 100).get("effective_from").asText());
+        large = Instant.ofEpochSecond(
+                Window.containing(4, ramped.getEpochSecond() + 4).endS());
         TestCluster.await("the period has begun", () -> Instant.now().isAfter(large.plusSeconds(2)));
         List<String> events = new ArrayList<>(List.of(vm(-3, 99), vm(-1, 7), vm(1, 5), vm(4, 3), vm(6, 99), calls(1)));
         for (int user = 0; user < USERS; user++) {
@@ -50,16 +52,29 @@ class PeriodExportTest {
             events.add(login(user % 2 == 0 ? 1 : 4, user));
         }
         Events.send(CLUSTER, events.toArray(String[]::new));
-        assertThat(CLUSTER.run("export", "--from", large.minusSeconds(2), "--to", large.plusSeconds(6)).exits(1).stderr())
+        assertThat(CLUSTER.run("export", "--from", large.minusSeconds(2), "--to", large.plusSeconds(6))
+                        .exits(1)
+                        .stderr())
                 .contains("nothing was exported");
 
-        assertThat(export()).containsExactly(
-                "calls,1,0,1,sum,,", "last,3,0,0,latest,,3", "peak,3,0,0,max,{region:eu},7", "users,60000,0,0,distinct,,30000");
+        assertThat(export())
+                .containsExactly(
+                        "calls,1,0,1,sum,,",
+                        "last,3,0,0,latest,,3",
+                        "peak,3,0,0,max,{region:eu},7",
+                        "users,60000,0,0,distinct,,30000");
 
         Path late = Files.write(dir.resolve("late.jsonl"), List.of(vm(2, 8), login(2, 0), login(2, USERS), calls(2)));
-        assertThat(CLUSTER.done("send", late, "--backfill").get("adjusted").asInt()).isEqualTo(4);
-        TestCluster.await("the backfill shows", () -> export("--tenant=acme").equals(List.of(
-                "calls,2,0,2,sum,,", "last,4,0,0,latest,,3", "peak,4,0,0,max,{region:eu},8", "users,60002,0,0,distinct,,30001")));
+        assertThat(CLUSTER.done("send", late, "--backfill").get("adjusted").asInt())
+                .isEqualTo(4);
+        TestCluster.await(
+                "the backfill shows",
+                () -> export("--tenant=acme")
+                        .equals(List.of(
+                                "calls,2,0,2,sum,,",
+                                "last,4,0,0,latest,,3",
+                                "peak,4,0,0,max,{region:eu},8",
+                                "users,60002,0,0,distinct,,30001")));
 
         deploy("v3", "billable");
         CLUSTER.done("restate", "--from", large.minusSeconds(4), "--to", large.plusSeconds(8), "--with", "v3");
@@ -74,27 +89,45 @@ class PeriodExportTest {
                     + " FROM switchyard.%s WHERE window_s = 4 AND window_start = '%s' ORDER BY meter";
 
             assertThat(postgres.sql(row.formatted("totals", large)))
-                    .containsExactly("calls sum 1 1", "last latest 1 0 5", "peak max eu 1 0 5", "users distinct 15000 0 15000");
+                    .containsExactly(
+                            "calls sum 1 1", "last latest 1 0 5", "peak max eu 1 0 5", "users distinct 15000 0 15000");
             assertThat(postgres.sql(row.formatted("adjusted_totals", large)))
                     .containsExactly("calls sum 2 2", "last latest 2 0", "peak max eu 2 0 7", "users distinct 15002 0");
         }
     }
 
     private void deploy(String version, String peakField) throws IOException {
-        CLUSTER.done("deploy", version, "--meters", Files.writeString(dir.resolve("meters.json"), METERS.formatted(peakField)));
+        CLUSTER.done(
+                "deploy",
+                version,
+                "--meters",
+                Files.writeString(dir.resolve("meters.json"), METERS.formatted(peakField)));
     }
 
     /** Each row from its meter on, without quotes. */
     private List<String> export(String... more) {
         Path file = dir.resolve("period.csv");
         List<String> command = Children.javaCommand(
-                List.of("-Xmx32m"), Switchyard.class.getName(),
-                "export", "--from", large.minusSeconds(2), "--to", large.plusSeconds(6), "--wait=1m", "--out", file, "--dir", CLUSTER.dir());
+                List.of("-Xmx32m"),
+                Switchyard.class.getName(),
+                "export",
+                "--from",
+                large.minusSeconds(2),
+                "--to",
+                large.plusSeconds(6),
+                "--wait=1m",
+                "--out",
+                file,
+                "--dir",
+                CLUSTER.dir());
         command.addAll(List.of(more));
         try {
             Process export = CHILDREN.start(command).onExit().join();
             assertThat(export.exitValue()).as(CHILDREN.output(export)).isZero();
-            return Files.readAllLines(file).stream().skip(1).map(line -> line.replace("\"", "").split(",", 4)[3]).toList();
+            return Files.readAllLines(file).stream()
+                    .skip(1)
+                    .map(line -> line.replace("\"", "").split(",", 4)[3])
+                    .toList();
         } catch (IOException e) {
             throw new AssertionError(e);
         }
