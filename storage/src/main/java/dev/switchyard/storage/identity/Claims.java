@@ -1,6 +1,7 @@
 package dev.switchyard.storage.identity;
 
 import dev.switchyard.core.partition.Fingerprints;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identities that a leader has accepted and not yet applied, oldest first, in a ring. Each hash chain runs from its
@@ -25,8 +26,18 @@ final class Claims {
         return (long) highs.length * (Long.BYTES + (2 + CHAINS_PER_CLAIM) * Integer.BYTES);
     }
 
-    /** In order: marks those that it holds as found, and claims each wanted one that is still not found. */
-    void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {
+    int size() {
+        return end - first;
+    }
+
+    /**
+     * In order: marks those that it holds as found, and claims each wanted one that is still not found.
+     *
+     * @param screen is given the new claims
+     * @return whether there are any
+     */
+    boolean claim(Fingerprints identities, boolean[] wanted, boolean[] found, @Nullable Screen screen) {
+        int before = size();
         int most = end - first + identities.size();
         mostOfLate = Math.max(mostOfLate, most);
         if (most > highs.length) {
@@ -39,7 +50,17 @@ final class Claims {
                 found[i] = true;
             } else if (wanted[i]) {
                 append(high, low);
+                if (screen != null) {
+                    screen.add(high, low);
+                }
             }
+        }
+        return size() > before;
+    }
+
+    void addTo(Screen screen) {
+        for (int position = first; position != end; position++) {
+            screen.add(highs[slot(position)], lows[slot(position)]);
         }
     }
 
@@ -65,10 +86,10 @@ final class Claims {
     }
 
     /** A leader applies what it has claimed, in that order. Anything else is another leader's, which voids all claims. */
-    void applied(Fingerprints identities) {
+    boolean applied(Fingerprints identities) {
         if (identities.size() > end - first) {
             drop();
-            return;
+            return false;
         }
         long difference = 0;
         for (int i = 0; i < identities.size(); i++) {
@@ -76,6 +97,7 @@ final class Claims {
             difference |= lows[slot(first + i)] ^ (int) identities.low(i);
         }
         first = difference == 0 ? first + identities.size() : end;
+        return difference == 0;
     }
 
     void drop() {

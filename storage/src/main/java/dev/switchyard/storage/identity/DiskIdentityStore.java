@@ -52,6 +52,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final OpenFiles files = new OpenFiles();
     private final Volumes volumes;
     private final SegmentWriter writer;
+    private final Screening screening;
     private final Finder finder;
     private final Forgetting forgetting;
     private final Upkeep upkeep;
@@ -63,8 +64,6 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     /** Stays behind {@link #closedThrough} across empty generations, which have no file. */
     private long openAfterIndex;
 
-    private boolean claimedOfLate;
-    private boolean leading;
     private boolean forgettingDue;
     private boolean closed;
     private volatile Holdings holdings;
@@ -73,11 +72,12 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         this.folder = folder;
         this.host = host;
         unloaded = recovered.volumes();
-        volumes = new Volumes(unloaded);
+        volumes = new Volumes(unloaded, host.background);
         writer = new SegmentWriter(folder, host.background, host.syncer);
-        finder = new Finder(volumes, open, files);
+        screening = new Screening(volumes, open, claims);
+        finder = new Finder(volumes, open, screening, files);
         forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files);
-        upkeep = new Upkeep(volumes, writer, host.background, forgetting::retire);
+        upkeep = new Upkeep(volumes, screening, writer, host.background, forgetting::retire);
         closedThrough = recovered.coveredThrough();
         openAfterIndex = closedThrough;
         holdings = forgetting.holdings();
@@ -144,16 +144,14 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     @Override
     public void add(Fingerprints identities, long earliestS, long latestS) {
         requireOpen();
-        claims.applied(identities);
+        screening.applied(identities);
         EventTimes times = new EventTimes(earliestS, latestS);
         for (int from = 0; from < identities.size(); ) {
-            int fitting = (int) Math.min(identities.size() - from, volumes.room(forgetting.neededEntries()));
+            int fitting = (int) Math.min(identities.size() - from, volumes.room(forgetting.neededEntries()) - open.count());
             if (open.count() == 0) {
                 open.expect(Math.max(volumes.entriesInMemory(), forgetting.neededEntries()) / MIN_SEGMENTS);
             }
-            int taken = open.add(identities, from, fitting, times);
-            volumes.insert(identities, from, taken);
-            from += taken;
+            from += open.add(identities, from, fitting, times);
             if (from < identities.size()) {
                 seal(null);
             }
@@ -165,7 +163,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         long offset = unclosed.stream().mapToLong(Segment::count).sum();
         Segment segment = open.seal(folder, new Segment.Key(run, openAfterIndex, offset), end);
         unclosed.add(segment);
-        volumes.sealed(segment);
+        volumes.add(segment);
         upkeep.look();
         writer.write(segment);
     }
@@ -182,8 +180,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     @Override
     public void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {
-        claimedOfLate = true;
-        claims.claim(identities, wanted, found);
+        screening.claim(identities, wanted, found);
     }
 
     @Override
@@ -219,8 +216,6 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             openAfterIndex = logIndex;
         }
         claims.shrink();
-        leading = claimedOfLate;
-        claimedOfLate = false;
     }
 
     @Override
@@ -247,7 +242,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             forgetting.keepWithin(host.allowance.get(), open.count());
             holdings = forgetting.holdings();
         }
-        upkeep.startNext(leading || claimedOfLate, forgetting.served());
+        upkeep.startNext(forgetting.served());
     }
 
     /**
@@ -318,6 +313,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     public long memoryBytes() {
         return volumes.memoryBytes()
                 + upkeep.memoryBytes()
+                + screening.memoryBytes()
                 + open.memoryBytes()
                 + claims.memoryBytes()
                 + writer.unwrittenBytes();
@@ -340,6 +336,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
+            screening.close();
             upkeep.close();
             writer.close();
             files.close();

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds identities among the volumes. It does a few reads itself, and hands many, or any of old files, to another thread. */
+/** Finds identities in a store. It does a few reads itself, and hands many, or any of old files, to another thread. */
 final class Finder {
     /** Resends are usually few and recent, so that the page cache has them. */
     private static final int PROMPT_READS = 8;
@@ -15,12 +15,17 @@ final class Finder {
 
     private final Volumes volumes;
     private final OpenSegment open;
+    private final Screening screening;
     private final OpenFiles files;
     private final Probes probes = new Probes();
+    private final Fingerprints suspects = new Fingerprints();
+    /** Where each suspect is in the run. */
+    private int[] places = new int[0];
 
-    Finder(Volumes volumes, OpenSegment open, OpenFiles files) {
+    Finder(Volumes volumes, OpenSegment open, Screening screening, OpenFiles files) {
         this.volumes = volumes;
         this.open = open;
+        this.screening = screening;
         this.files = files;
     }
 
@@ -33,7 +38,8 @@ final class Finder {
             searchedSerial = finished.throughSerial();
         }
         FileSearch search = new FileSearch(identities.size(), volumes.serial(), volumes.retirements());
-        probe(identities, found, searchedSerial, search);
+        screen(identities, found);
+        probe(identities, searchedSerial, search);
         int fromMemory = search.size();
         planOnDisk(identities, timesNanos, found, searchedSerial, search);
         boolean many =
@@ -49,30 +55,35 @@ final class Finder {
         return null;
     }
 
-    private void probe(Fingerprints identities, boolean[] found, long searchedSerial, FileSearch search) {
+    /** Finds those of the open segment, and leaves as suspects the others that may be in memory. */
+    private void screen(Fingerprints identities, boolean[] found) {
+        places = places.length < identities.size() ? new int[2 * identities.size()] : places;
+        int count = screening.suspects(identities, places);
+        suspects.clear();
+        for (int k = 0; k < count; k++) {
+            int i = places[k];
+            found[i] = found[i] || open.contains(identities.high(i), (int) identities.low(i));
+            if (!found[i]) {
+                places[suspects.size()] = i;
+                suspects.add(identities.high(i), identities.low(i));
+            }
+        }
+    }
+
+    private void probe(Fingerprints identities, long searchedSerial, FileSearch search) {
         List<Volume> held = volumes.inMemory();
         TagTable[] tables = volumes.tables();
-        probes.find(identities, tables, (i, table, line, slots) -> {
+        probes.find(suspects, tables, (suspect, table, line, slots) -> {
             Volume volume = held.get(table);
-            if (found[i]) {
-                return;
-            }
-            if (!tables[table].hasStamps()) {
-                if (volume.last().serial() > searchedSerial) {
-                    search.add(volume, identities, i);
-                }
-                return;
-            }
-            for (int rest = slots; rest != 0; rest &= rest - 1) {
-                int stamp = tables[table].stamp(line, Integer.numberOfTrailingZeros(rest));
-                if (stamp == volume.nextStamp()) {
-                    found[i] |= open.contains(identities.high(i), (int) identities.low(i));
-                } else {
-                    Segment segment = volume.stamped(stamp);
+            if (tables[table].hasStamps()) {
+                for (int rest = slots; rest != 0; rest &= rest - 1) {
+                    Segment segment = volume.stamped(tables[table].stamp(line, Integer.numberOfTrailingZeros(rest)));
                     if (segment != null && segment.serial() > searchedSerial) {
-                        search.add(segment, identities, i);
+                        search.add(segment, identities, places[suspect]);
                     }
                 }
+            } else if (volume.last().serial() > searchedSerial) {
+                search.add(volume, identities, places[suspect]);
             }
         });
     }

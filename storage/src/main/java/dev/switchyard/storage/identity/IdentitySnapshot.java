@@ -31,7 +31,8 @@ public final class IdentitySnapshot implements AutoCloseable {
      */
     public void verify() throws IOException {
         writer.flush();
-        segments.forEach(Segment::verify);
+        SegmentReader reader = new SegmentReader();
+        segments.forEach(segment -> segment.verify(reader));
     }
 
     /** Hard-links the files, without syncing them. */

@@ -6,6 +6,7 @@ import static dev.switchyard.storage.identity.SegmentFormat.MIN_BLOCKS;
 import dev.switchyard.core.partition.Fingerprints;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The newest identities in full. Each goes straight into its block of the file to be, so nothing is sorted or hashed. */
@@ -94,6 +95,16 @@ final class OpenSegment {
     boolean contains(long high, int low) {
         int block = SegmentFormat.block(high, filled.length);
         return count > 0 && SegmentFormat.CURRENT.contains(bytes, block * room * ENTRY_BYTES, filled[block], high, low);
+    }
+
+    /** The list is reused. */
+    void forEachBlock(Consumer<Fingerprints> taker) {
+        Fingerprints batch = new Fingerprints();
+        for (int block = 0; block < filled.length; block++) {
+            batch.clear();
+            SegmentFormat.CURRENT.decode(bytes, block * room * ENTRY_BYTES, filled[block], block, filled.length, batch);
+            taker.accept(batch);
+        }
     }
 
     /** Moves the entries into a segment that is not yet on disk. Blocks that are far from full are joined. */

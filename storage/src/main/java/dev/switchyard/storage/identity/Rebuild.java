@@ -22,16 +22,18 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
     /** Merging writes identities a second time, so a store with few files leaves them. */
     private static final int FEW_FILES = 96;
 
+    /** Bounds what look-ups cost a new leader until it has a {@link Screen}. */
+    private static final int MOST_TABLES = 20;
+
     private static final int LEAST_MERGED = 4;
     private static final long LEAST_WASTED_ENTRIES = 1 << 15;
 
     /**
      * The one that is due, if any.
      *
-     * @param mostTables how many may be in memory
      * @param served tells which volumes {@code lateness} no longer needs
      */
-    static @Nullable Rebuild next(Volumes volumes, int mostTables, long served) {
+    static @Nullable Rebuild next(Volumes volumes, long served) {
         List<Volume> closed = volumes.full().stream()
                 .filter(volume -> volume.last().generationEnd() != null)
                 .toList();
@@ -45,7 +47,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
                 return of(List.of(volume));
             }
         }
-        return volumes.inMemory().size() > mostTables ? smallestPair(volumes.full()) : null;
+        return volumes.inMemory().size() > MOST_TABLES ? smallestPair(volumes.full()) : null;
     }
 
     private static Rebuild of(List<Volume> old) {
@@ -113,11 +115,12 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
     }
 
     long memoryBytes() {
-        return entries(old) * (TagTable.LINE_BYTES + TagTable.SIDE_BYTES) / TagTable.capacity(1);
+        return TagTable.bytesWhileFilling(entries(old));
     }
 
     /** On any thread, while nothing is forgotten. */
     Volume run(SegmentWriter writer) throws IOException {
+        boolean onDisk = !old.get(0).isInMemory();
         List<Segment> segments = new ArrayList<>();
         for (List<Segment> group : groups) {
             segments.add(group.size() == 1 ? group.get(0) : merge(group, writer));
@@ -125,17 +128,25 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
         if (groups.stream().anyMatch(group -> group.size() > 1)) {
             writer.syncFolder();
         }
-        return Volume.build(segments);
+        Volume built = Volume.build(segments);
+        if (onDisk) {
+            // A leader's screen knows nothing of it, so it must not return to memory.
+            try (built) {
+                built.store(writer);
+            }
+        }
+        return built;
     }
 
     /** It is synced, since the files that it replaces may have been. */
     private static Segment merge(List<Segment> group, SegmentWriter writer) throws IOException {
         OpenSegment open = new OpenSegment();
         open.expect(2 * group.stream().mapToLong(Segment::count).sum());
+        SegmentReader reader = new SegmentReader();
         long keepThrough = 0;
         long afterIndex = Long.MAX_VALUE;
         for (Segment part : group) {
-            part.forEachBatch(batch -> open.addAll(batch, part.times()));
+            reader.read(part, batch -> open.addAll(batch, part.times()));
             keepThrough = Math.max(
                     keepThrough, Objects.requireNonNull(part.generationEnd()).keepThrough());
             afterIndex = Math.min(afterIndex, part.key().afterIndex());

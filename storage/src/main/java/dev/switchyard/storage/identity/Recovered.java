@@ -121,7 +121,8 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
 
     private static boolean isIntact(Generation generation) {
         try {
-            generation.parts.forEach(Segment::verify);
+            SegmentReader reader = new SegmentReader();
+            generation.parts.forEach(part -> part.verify(reader));
             return true;
         } catch (DamagedFileException e) {
             LOG.debug("Passing over a generation: {}", e.getMessage());

@@ -1,14 +1,12 @@
 package dev.switchyard.storage.identity;
 
-import dev.switchyard.core.partition.Fingerprints;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,6 @@ final class Segment implements Haystack {
     static final String FILE_PREFIX = "ids-";
 
     private static final int CHUNK_BYTES = 256 << 10;
-    private static final int BATCH = 2048;
 
     /** What {@code closeGeneration} was given. An older release stored no {@code closedAtS}. */
     record End(long index, long keepThrough, long closedAtS) {}
@@ -39,10 +36,6 @@ final class Segment implements Haystack {
             int blocks,
             EventTimes times,
             @Nullable End end) {}
-
-    private interface Visitor {
-        void accept(byte[] bytes, int from, int entries, int block);
-    }
 
     private final Path file;
     private final Header header;
@@ -130,7 +123,7 @@ final class Segment implements Haystack {
 
     /** A look-up then takes two reads instead of one. */
     void dropDirectory() {
-        directory = null;
+        directory = isWritten() ? null : directory;
     }
 
     /** The same file under another folder. */
@@ -153,6 +146,11 @@ final class Segment implements Haystack {
             out.write(unwritten, at, Math.min(CHUNK_BYTES, unwritten.length - at));
         }
         image = null;
+    }
+
+    /** The file's bytes, until they are written. */
+    byte @Nullable [] image() {
+        return image;
     }
 
     boolean isWritten() {
@@ -186,11 +184,9 @@ final class Segment implements Haystack {
         SegmentFormat format = header.format();
         int block = SegmentFormat.block(high, header.blocks());
         try {
-            int[] held = directory;
-            int[] before = held != null ? held : format.readDirectory(files, file, block);
-            int first = before[held != null ? block : 0];
-            int entries = before[held != null ? block + 1 : 1] - first;
-            int position = format.position(header, block, first);
+            int[] before = directory(block, block + 1, files);
+            int entries = before[1] - before[0];
+            int position = format.position(header, block, before[0]);
             byte[] unwritten = image;
             if (unwritten != null) {
                 return format.contains(unwritten, position, entries, high, low);
@@ -205,11 +201,11 @@ final class Segment implements Haystack {
     }
 
     /** Reads the whole file back, unless that has been done, and throws if it is damaged. */
-    void verify() {
+    void verify(SegmentReader reader) {
         if (!checked && !retired) {
             boolean fromDisk = isWritten();
             try {
-                forEachBlock((bytes, from, entries, block) -> {});
+                reader.check(this);
                 checked = fromDisk;
             } catch (DamagedFileException e) {
                 if (!retired) {
@@ -219,57 +215,11 @@ final class Segment implements Haystack {
         }
     }
 
-    /** Gives the checked fingerprints, in the order of their blocks. The list is reused. */
-    void forEachBatch(Consumer<Fingerprints> taker) {
-        Fingerprints batch = new Fingerprints();
-        forEachBlock((bytes, from, entries, block) -> {
-            header.format().decode(bytes, from, entries, block, header.blocks(), batch);
-            if (batch.size() >= BATCH || block == header.blocks() - 1) {
-                taker.accept(batch);
-                batch.clear();
-            }
-        });
-    }
-
-    private void forEachBlock(Visitor visitor) {
-        SegmentFormat format = header.format();
-        byte[] unwritten = image;
-        if (unwritten != null) {
-            int[] before = format.directoryIn(unwritten, header);
-            for (int block = 0; block < header.blocks(); block++) {
-                int position = format.position(header, block, before[block]);
-                visitor.accept(unwritten, position, before[block + 1] - before[block], block);
-            }
-            return;
-        }
-        try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-            byte[] preamble = new byte[format.position(header, 0, 0)];
-            input.readFully(preamble);
-            readBlocks(input, format.directoryIn(preamble, header), visitor);
-        } catch (IOException e) {
-            throw new DamagedFileException(file, e);
-        }
-    }
-
-    private void readBlocks(RandomAccessFile input, int[] before, Visitor visitor) throws IOException {
-        SegmentFormat format = header.format();
-        byte[] bytes = new byte[0];
-        int block = 0;
-        while (block < header.blocks()) {
-            int length = 0;
-            int until = block;
-            for (; until < header.blocks() && length < CHUNK_BYTES; until++) {
-                length += format.blockBytes(header, before[until + 1] - before[until]);
-            }
-            bytes = bytes.length < length ? new byte[length + length / 8] : bytes;
-            input.readFully(bytes, 0, length);
-            for (int at = 0; block < until; block++) {
-                int entries = before[block + 1] - before[block];
-                int end = at + format.blockBytes(header, entries);
-                Checksums.check(bytes, at, end, block);
-                visitor.accept(bytes, at, entries, block);
-                at = end;
-            }
-        }
+    /** How many entries come before each block from the first to the end, both included. */
+    int[] directory(int first, int end, OpenFiles files) throws IOException {
+        int[] held = directory;
+        return held != null
+                ? Arrays.copyOfRange(held, first, end + 1)
+                : header.format().readDirectory(files, file, first, end);
     }
 }

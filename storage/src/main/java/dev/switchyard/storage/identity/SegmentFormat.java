@@ -101,15 +101,11 @@ enum SegmentFormat {
         return entries * entryBytes + Checksums.BYTES;
     }
 
-    /** How many entries come before the block, and before the next. */
-    int[] readDirectory(OpenFiles files, Path file, int block) throws IOException {
-        byte[] bytes = files.read(file, headerBytes + (long) block * Integer.BYTES, 2 * Integer.BYTES);
-        return new int[] {(int) INT.get(bytes, 0), (int) INT.get(bytes, Integer.BYTES)};
-    }
-
-    int[] directoryIn(byte[] preamble, Segment.Header header) {
-        int[] entriesBefore = new int[header.blocks() + 1];
-        Arrays.setAll(entriesBefore, block -> (int) INT.get(preamble, headerBytes + block * Integer.BYTES));
+    int[] readDirectory(OpenFiles files, Path file, int first, int end) throws IOException {
+        int[] entriesBefore = new int[end - first + 1];
+        long position = headerBytes + (long) first * Integer.BYTES;
+        byte[] bytes = files.read(file, position, entriesBefore.length * Integer.BYTES);
+        Arrays.setAll(entriesBefore, i -> (int) INT.get(bytes, i * Integer.BYTES));
         return entriesBefore;
     }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TagTable implements AutoCloseable {
     static final int SLOTS = 28;
-    static final int LINE_BYTES = 64;
+    static final int LINE_BYTES = OffHeap.LINE_BYTES;
     static final int SIDE_BYTES = 32;
     static final int STAMPS = 256;
 
@@ -32,36 +32,28 @@ final class TagTable implements AutoCloseable {
     private static final int LAST_WORD = 2 * SLOTS;
     private static final int TRACES = LINE_BYTES - 1;
     private static final long LANES = 0x0001_0001_0001_0001L;
-    private static final int BATCH = 256;
 
     private final int lines;
-    private final Memory tags;
-    private @Nullable Memory sides;
+    private final OffHeap tags;
+    private @Nullable OffHeap sides;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
     private int touched;
 
-    private record Memory(long allocation, long start) {
-        static Memory of(long bytes, boolean zeroed) {
-            long allocation = UNSAFE.allocateMemory(bytes + LINE_BYTES);
-            Memory memory = new Memory(allocation, (allocation + LINE_BYTES - 1) & -LINE_BYTES);
-            for (long at = 0; zeroed && at < bytes; at += 1 << 20) {
-                UNSAFE.setMemory(memory.start + at, Math.min(1 << 20, bytes - at), (byte) 0); // Lets safepoints in.
-            }
-            return memory;
-        }
-    }
-
     private TagTable(int lines, boolean empty) {
         this.lines = lines;
-        tags = Memory.of((long) lines * LINE_BYTES, empty);
-        sides = empty ? Memory.of((long) lines * SIDE_BYTES, true) : null;
+        tags = empty ? OffHeap.zeroed((long) lines * LINE_BYTES) : OffHeap.unset((long) lines * LINE_BYTES);
+        sides = empty ? OffHeap.zeroed((long) lines * SIDE_BYTES) : null;
     }
 
-    /** Its number of lines is prime, so that steps of any length reach every line. */
-    static TagTable withRoomFor(long entries) {
+    /** A prime, so that steps of any length reach every line. */
+    static int linesFor(long entries) {
         long least = Math.max(LONGEST_STEP, entries / TAGS_PER_LINE);
-        return new TagTable(BigInteger.valueOf(least).nextProbablePrime().intValueExact(), true);
+        return BigInteger.valueOf(least).nextProbablePrime().intValueExact();
+    }
+
+    static TagTable withRoomFor(long entries) {
+        return new TagTable(linesFor(entries), true);
     }
 
     /** The caller must fill every line. */
@@ -77,6 +69,10 @@ final class TagTable implements AutoCloseable {
         return (long) lines * TAGS_PER_LINE;
     }
 
+    static long bytesWhileFilling(long entries) {
+        return entries / TAGS_PER_LINE * (LINE_BYTES + SIDE_BYTES);
+    }
+
     long memoryBytes() {
         return (long) lines * (LINE_BYTES + (sides == null ? 0 : SIDE_BYTES));
     }
@@ -86,14 +82,14 @@ final class TagTable implements AutoCloseable {
     }
 
     long address(int line) {
-        return tags.start + (long) line * LINE_BYTES;
+        return tags.start() + (long) line * LINE_BYTES;
     }
 
     long sideAddress(int line) {
         if (sides == null) {
             throw new IllegalStateException("the stamps have left memory");
         }
-        return sides.start + (long) line * SIDE_BYTES;
+        return sides.start() + (long) line * SIDE_BYTES;
     }
 
     int stamp(int line, int slot) {
@@ -122,48 +118,32 @@ final class TagTable implements AutoCloseable {
         return (int) high >>> 18 & 7;
     }
 
-    /** The caller must stay within its capacity. Nearly all the cost is cache misses, so a batch first loads its lines. */
-    void insert(Fingerprints identities, int from, int length, int stamp) {
-        long side = sideAddress(0);
-        long[] highs = new long[Math.min(BATCH, length)];
-        int[] places = new int[highs.length];
-        int pending = 0;
-        for (int i = from, until = from + length; i < until || pending > 0; ) {
-            for (; i < until && pending < highs.length; i++) {
-                highs[pending] = identities.high(i);
-                places[pending++] = home(identities.high(i), lines);
-            }
-            int sum = 0;
-            for (int k = 0; k < pending; k++) {
-                sum += UNSAFE.getByte(address(places[k])) + UNSAFE.getByte(side + (long) places[k] * SIDE_BYTES);
-            }
-            touched = sum;
-            pending = place(highs, places, pending, stamp);
-        }
-    }
-
-    /** Returns how many found no room, and moves them to the front of the batch, each with its next line. */
-    private int place(long[] highs, int[] places, int pending, int stamp) {
+    /** The caller must stay within its capacity. */
+    void insert(Fingerprints identities, int stamp) {
+        long firstLine = address(0);
         long firstSide = sideAddress(0);
-        int left = 0;
-        for (int k = 0; k < pending; k++) {
-            long high = highs[k];
-            long line = address(places[k]);
-            long side = firstSide + (long) places[k] * SIDE_BYTES;
-            int slot = UNSAFE.getByte(side + SLOTS);
-            long last = UNSAFE.getLong(line + LAST_WORD);
-            if (slot < SLOTS) {
-                UNSAFE.putChar(line + 2L * slot, (char) tag(high));
-                UNSAFE.putLong(line + LAST_WORD, last | (long) restOfTag(high) << (2 * slot));
-                UNSAFE.putByte(side + slot, (byte) stamp);
-                UNSAFE.putByte(side + SLOTS, (byte) (slot + 1));
-            } else {
-                UNSAFE.putLong(line + LAST_WORD, last | 1L << (2 * SLOTS + traceBit(high)));
-                places[left] = next(places[k], high, lines);
-                highs[left++] = high;
-            }
+        int sum = 0;
+        for (int i = 0; i < identities.size(); i++) {
+            long line = home(identities.high(i), lines);
+            sum += UNSAFE.getByte(firstLine + line * LINE_BYTES) + UNSAFE.getByte(firstSide + line * SIDE_BYTES);
         }
-        return left;
+        touched = sum;
+        for (int i = 0; i < identities.size(); i++) {
+            long high = identities.high(i);
+            int place = home(high, lines);
+            int slot;
+            while ((slot = UNSAFE.getByte(firstSide + (long) place * SIDE_BYTES + SLOTS)) == SLOTS) {
+                long traces = firstLine + (long) place * LINE_BYTES + TRACES;
+                UNSAFE.putByte(traces, (byte) (UNSAFE.getByte(traces) | 1 << traceBit(high)));
+                place = next(place, high, lines);
+            }
+            long line = firstLine + (long) place * LINE_BYTES;
+            long side = firstSide + (long) place * SIDE_BYTES;
+            UNSAFE.putChar(line + 2L * slot, (char) tag(high));
+            UNSAFE.putLong(line + LAST_WORD, UNSAFE.getLong(line + LAST_WORD) | (long) restOfTag(high) << (2 * slot));
+            UNSAFE.putByte(side + slot, (byte) stamp);
+            UNSAFE.putByte(side + SLOTS, (byte) (slot + 1));
+        }
     }
 
     /** A quick test, of 16 bits, before {@link #matches}. */
@@ -207,7 +187,7 @@ final class TagTable implements AutoCloseable {
 
     void dropStamps() {
         if (sides != null) {
-            UNSAFE.freeMemory(sides.allocation);
+            sides.free();
             sides = null;
         }
     }
@@ -215,6 +195,6 @@ final class TagTable implements AutoCloseable {
     @Override
     public void close() {
         dropStamps();
-        UNSAFE.freeMemory(tags.allocation);
+        tags.free();
     }
 }

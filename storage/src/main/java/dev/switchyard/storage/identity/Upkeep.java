@@ -13,27 +13,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads, stores and rebuilds a store's full volumes on other threads, one job at a time. Nothing may be forgotten or
- * leave memory while it is busy.
+ * Loads, stores and rebuilds a store's full volumes, and builds its screens, on other threads, one job at a time.
+ * Nothing may be forgotten or leave memory while it is busy.
  */
 final class Upkeep {
     private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
 
-    /** Only a leader pays for tables. The second number bounds what look-ups cost just after an election. */
-    private static final int MOST_TABLES_IN_USE = 7;
-
-    private static final int MOST_TABLES = 14;
-
-    /** A job's result: volumes to put in the place of others. */
-    private record Replacement(List<Volume> old, Volume rebuilt) {}
+    /** What a job has made: the store's thread either takes it into use, or frees it. */
+    private record Result(Runnable adopt, Runnable free) {}
 
     private interface Job {
-        void run(List<Replacement> results) throws IOException;
+        void run(List<Result> results) throws IOException;
     }
 
-    private record Running(CompletableFuture<Void> done, List<Replacement> results, long memoryBytes) {}
+    private record Running(CompletableFuture<Void> done, List<Result> results, long memoryBytes) {}
 
     private final Volumes volumes;
+    private final Screening screening;
     private final SegmentWriter writer;
     private final Executor background;
     private final Consumer<List<Path>> retire;
@@ -42,8 +38,9 @@ final class Upkeep {
     private boolean failing;
     private volatile boolean closed;
 
-    Upkeep(Volumes volumes, SegmentWriter writer, Executor background, Consumer<List<Path>> retire) {
+    Upkeep(Volumes volumes, Screening screening, SegmentWriter writer, Executor background, Consumer<List<Path>> retire) {
         this.volumes = volumes;
+        this.screening = screening;
         this.writer = writer;
         this.background = background;
         this.retire = retire;
@@ -73,7 +70,7 @@ final class Upkeep {
             return;
         }
         running = null;
-        job.results.forEach(result -> retire.accept(volumes.replace(result.old, result.rebuilt)));
+        job.results.forEach(result -> result.adopt.run());
         for (Volume volume : volumes.inMemory()) {
             if (volume.file() != null) {
                 Objects.requireNonNull(volume.table()).dropStamps();
@@ -92,13 +89,31 @@ final class Upkeep {
         due = !failing;
     }
 
-    /** @param inUse whether identities are being looked up */
-    void startNext(boolean inUse, long served) {
-        if (running != null || !due) {
+    void startNext(long served) {
+        if (running != null) {
             return;
         }
-        due = false;
-        Rebuild rebuild = Rebuild.next(volumes, inUse ? MOST_TABLES_IN_USE : MOST_TABLES, served);
+        if (due) {
+            due = false;
+            startOnVolumes(served);
+        }
+        Screening.Plan plan = running == null ? screening.plan(() -> closed) : null;
+        if (plan != null) {
+            start(results -> results.add(screen(plan)), plan.memoryBytes(), background);
+        }
+    }
+
+    private Result screen(Screening.Plan plan) {
+        Screen built = plan.build().get();
+        return new Result(() -> screening.adopt(plan, built), built::close);
+    }
+
+    private Result replacing(List<Volume> old, Volume rebuilt) {
+        return new Result(() -> retire.accept(volumes.replace(old, rebuilt)), rebuilt::close);
+    }
+
+    private void startOnVolumes(long served) {
+        Rebuild rebuild = Rebuild.next(volumes, served);
         // A volume is stored first, which frees its stamps, unless it is about to be replaced.
         Volume unstored = volumes.full().stream()
                 .filter(volume -> volume.file() == null
@@ -109,7 +124,7 @@ final class Upkeep {
             start(results -> unstored.store(writer), 0, background);
         } else if (rebuild != null) {
             start(
-                    results -> results.add(new Replacement(rebuild.old(), rebuild.run(writer))),
+                    results -> results.add(replacing(rebuild.old(), rebuild.run(writer))),
                     rebuild.memoryBytes(),
                     background);
         }
@@ -127,9 +142,9 @@ final class Upkeep {
                         Volume volume = found.get(i);
                         Segment.End end = Objects.requireNonNull(volume.last().generationEnd());
                         if (end.index() > onDiskThrough) {
-                            results.add(new Replacement(List.of(volume), volume.loaded()));
+                            results.add(replacing(List.of(volume), volume.loaded()));
                         } else if (volume.file() == null) {
-                            results.add(new Replacement(List.of(volume), storedIfPossible(volume)));
+                            results.add(replacing(List.of(volume), storedIfPossible(volume)));
                         }
                     }
                 },
@@ -170,7 +185,7 @@ final class Upkeep {
             volumes.close();
         } else {
             var unused = job.done.whenComplete((done, failure) -> {
-                job.results.forEach(result -> result.rebuilt.close());
+                job.results.forEach(result -> result.free.run());
                 volumes.close();
             });
         }

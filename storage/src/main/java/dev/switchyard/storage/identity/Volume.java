@@ -33,8 +33,8 @@ final class Volume implements Haystack, AutoCloseable {
         recount();
     }
 
-    static Volume empty(long capacity) {
-        return new Volume(new ArrayList<>(), TagTable.withRoomFor(capacity), null);
+    static Volume empty(TagTable table) {
+        return new Volume(new ArrayList<>(), table, null);
     }
 
     /** It cannot be searched until it is {@link #loaded}, unless it has a file and stays on disk. */
@@ -47,11 +47,10 @@ final class Volume implements Haystack, AutoCloseable {
         TagTable table =
                 TagTable.withRoomFor(segments.stream().mapToLong(Segment::count).sum());
         try {
-            for (int i = 0; i < segments.size(); i++) {
-                int stamp = i;
-                segments.get(i).forEachBatch(batch -> table.insert(batch, 0, batch.size(), stamp));
-            }
-            return new Volume(new ArrayList<>(segments), table, null);
+            Volume volume = empty(table);
+            SegmentReader reader = new SegmentReader();
+            segments.forEach(segment -> volume.add(segment, reader));
+            return volume;
         } catch (RuntimeException e) {
             table.close();
             throw e;
@@ -104,8 +103,10 @@ final class Volume implements Haystack, AutoCloseable {
         return segments.get(segments.size() - 1);
     }
 
-    /** Its tags must be in the table. */
-    void add(Segment segment) {
+    /** A segment is in hash order, so its tags go in as one sweep of the table, with no random cache misses. */
+    void add(Segment segment, SegmentReader reader) {
+        TagTable filling = Objects.requireNonNull(table);
+        reader.read(segment, batch -> filling.insert(batch, byStamp.size()));
         byStamp.add(segment);
         segments.add(segment);
         entries += segment.count();

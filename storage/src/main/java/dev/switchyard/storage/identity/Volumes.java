@@ -1,10 +1,12 @@
 package dev.switchyard.storage.identity;
 
-import dev.switchyard.core.partition.Fingerprints;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A store's volumes, oldest first. Each sealed segment is in exactly one. */
 final class Volumes implements AutoCloseable {
     /** A new volume's share of the identities in memory. A larger one would mean fewer tables, and more empty slots. */
-    private static final int SHARE = 4;
+    private static final int SHARE = 8;
 
     private static final long LEAST_ENTRIES = 1 << 14;
     /** Up to here a store doubles, since empty slots cost less than files. */
@@ -24,10 +26,14 @@ final class Volumes implements AutoCloseable {
     private static final int MOST_TINY_SEGMENTS = 64;
 
     private final List<Volume> all;
+    private final Executor background;
+    private final SegmentReader reader = new SegmentReader();
     private @Nullable Volume filling;
-    /** The tags in its table, with those of the open segment and of forgotten ones. */
+    /** The tags in its table, with those of forgotten segments. */
     private long filled;
 
+    private @Nullable FutureTask<TagTable> next;
+    private long nextCapacity;
     private long serial;
     private long retirements;
 
@@ -39,7 +45,8 @@ final class Volumes implements AutoCloseable {
     private long entriesInMemory;
     private long memoryBytes;
 
-    Volumes(List<Volume> found) {
+    Volumes(List<Volume> found, Executor background) {
+        this.background = background;
         all = new ArrayList<>(found);
         changed();
     }
@@ -93,7 +100,7 @@ final class Volumes implements AutoCloseable {
     }
 
     long memoryBytes() {
-        return memoryBytes;
+        return memoryBytes + (next == null ? 0 : TagTable.bytesWhileFilling(nextCapacity));
     }
 
     /** That of the newest segment. */
@@ -107,39 +114,55 @@ final class Volumes implements AutoCloseable {
     }
 
     /**
-     * How many more identities the open segment may take. It starts a volume if none is filling.
+     * How many identities the next segment may have.
      *
      * @param needed how many identities must be in memory
      */
     long room(long needed) {
-        if (filling == null) {
+        if (filling != null) {
+            return filling.capacity() - filled;
+        }
+        if (next == null) {
             // The oldest volume is the next to leave, so counting it would make each new one larger than the last.
-            long staying =
-                    entriesInMemory - (inMemory.isEmpty() ? 0 : inMemory.get(0).entries());
+            long staying = entriesInMemory - (inMemory.isEmpty() ? 0 : inMemory.get(0).entries());
             long held = Math.max(needed, staying);
             long share = Math.max(Math.min(held, SMALL_STORE_ENTRIES), held / SHARE);
-            filling = Volume.empty(Math.max(LEAST_ENTRIES, Math.min(MOST_ENTRIES, share)));
+            prepare(Math.max(LEAST_ENTRIES, Math.min(MOST_ENTRIES, share)));
+        }
+        return nextCapacity;
+    }
+
+    /** Clearing a large table takes tens of milliseconds, which another thread has until the first segment is sealed. */
+    private void prepare(long entriesAtLeast) {
+        nextCapacity = TagTable.capacity(TagTable.linesFor(entriesAtLeast));
+        next = new FutureTask<>(() -> TagTable.withRoomFor(entriesAtLeast));
+        background.execute(next);
+    }
+
+    private TagTable takeNext() {
+        FutureTask<TagTable> prepared = Objects.requireNonNull(next);
+        next = null;
+        prepared.run();
+        try {
+            return prepared.get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw new IllegalStateException("there is no memory for a table of identities", e);
+        }
+    }
+
+    /** It must fit in the {@link #room}. */
+    void add(Segment segment) {
+        if (filling == null) {
+            filling = Volume.empty(takeNext());
             filled = 0;
             all.add(filling);
-            changed();
         }
-        return filling.capacity() - filled;
-    }
-
-    /** Tags what the open segment has taken. */
-    void insert(Fingerprints identities, int from, int length) {
-        Volume volume = Objects.requireNonNull(filling);
-        Objects.requireNonNull(volume.table()).insert(identities, from, length, volume.nextStamp());
-        filled += length;
-    }
-
-    void sealed(Segment segment) {
-        Volume volume = Objects.requireNonNull(filling);
         segment.number(++serial);
-        volume.add(segment);
-        int stamps = volume.nextStamp();
+        filling.add(segment, reader);
+        filled += segment.count();
+        int stamps = filling.nextStamp();
         boolean tiny = stamps >= MOST_TINY_SEGMENTS && filled / stamps < Rebuild.TINY_SEGMENT_ENTRIES;
-        if (filled == volume.capacity() || stamps == TagTable.STAMPS || tiny) {
+        if (filled == filling.capacity() || stamps == TagTable.STAMPS || tiny) {
             filling = null;
         }
         changed();
@@ -171,8 +194,13 @@ final class Volumes implements AutoCloseable {
             int count = Math.min(left, volume.segments().size());
             volume.forget(count);
             left -= count;
-            if (volume.segments().isEmpty() && (!volume.equals(filling) || openEntries == 0)) {
-                filling = volume.equals(filling) ? null : filling;
+            if (volume.segments().isEmpty()) {
+                if (volume.equals(filling)) {
+                    filling = null;
+                    if (openEntries > 0) {
+                        prepare(Math.max(LEAST_ENTRIES, openEntries));
+                    }
+                }
                 discard(all.remove(0), files);
             }
         }
@@ -216,5 +244,8 @@ final class Volumes implements AutoCloseable {
     @Override
     public void close() {
         all.forEach(Volume::close);
+        if (next != null) {
+            takeNext().close();
+        }
     }
 }

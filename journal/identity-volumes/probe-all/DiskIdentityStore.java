@@ -1,0 +1,348 @@
+package dev.switchyard.storage.identity;
+
+import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.partition.IdentityStore;
+import dev.switchyard.protocol.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps 96-bit fingerprints in files, and only short tags in memory: a tag that matches is confirmed on disk. The files
+ * are also the cache that spares a restart from replaying the log. As room runs out, the oldest tags leave memory, and
+ * are then searched on disk by an event's time. Later the oldest files are forgotten.
+ */
+public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
+    /** The open segment takes about 14 bytes an identity, so it is kept to a small share of them. */
+    private static final int MIN_SEGMENTS = 64;
+
+    /**
+     * What a store needs of its node.
+     *
+     * @param inheritedThroughS the latest time of any event that an earlier cluster may have counted
+     * @param background writes files and builds tables, which can take seconds: give it several threads
+     * @param syncer waits for the disk, one task at a time
+     * @param damaged is told of a damaged file that work in the background has met. The store must then be closed and
+     *     opened again, as after a look-up that throws one.
+     */
+    public record Host(
+            Settings settings,
+            Supplier<Allowance> allowance,
+            LongSupplier inheritedThroughS,
+            Executor background,
+            Executor syncer,
+            Consumer<DamagedFileException> damaged) {}
+
+    private final Path folder;
+    private final Host host;
+    private final long run = ThreadLocalRandom.current().nextLong();
+    private final OpenSegment open = new OpenSegment();
+    private final Claims claims = new Claims();
+    private final OpenFiles files = new OpenFiles();
+    private final Volumes volumes;
+    private final SegmentWriter writer;
+    private final Finder finder;
+    private final Forgetting forgetting;
+    private final Upkeep upkeep;
+    /** The sealed segments of the open generation. */
+    private final List<Segment> unclosed = new ArrayList<>();
+
+    private List<Volume> unloaded;
+    private long closedThrough;
+    /** Stays behind {@link #closedThrough} across empty generations, which have no file. */
+    private long openAfterIndex;
+
+    private boolean claimedOfLate;
+    private boolean leading;
+    private boolean forgettingDue;
+    private boolean closed;
+    private volatile Holdings holdings;
+
+    private DiskIdentityStore(Path folder, Recovered recovered, Host host) {
+        this.folder = folder;
+        this.host = host;
+        unloaded = recovered.volumes();
+        volumes = new Volumes(unloaded);
+        writer = new SegmentWriter(folder, host.background, host.syncer);
+        finder = new Finder(volumes, open, files);
+        forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files);
+        upkeep = new Upkeep(volumes, writer, host.background, forgetting::retire);
+        closedThrough = recovered.coveredThrough();
+        openAfterIndex = closedThrough;
+        holdings = forgetting.holdings();
+    }
+
+    /**
+     * Starts from the snapshot, and from whatever an earlier run left in the folder. It reads little but headers:
+     * see {@link #load}.
+     *
+     * @param snapshot a folder on the same file system that an {@link IdentitySnapshot} filled, or null with index -1
+     * @throws IOException also if the snapshot's identities are incomplete
+     */
+    public static DiskIdentityStore open(Path folder, @Nullable Path snapshot, long snapshotIndex, Host host)
+            throws IOException {
+        Files.createDirectories(folder);
+        try {
+            return new DiskIdentityStore(
+                    folder, Recovered.from(folder, snapshot, snapshotIndex, host.settings.latenessS()), host);
+        } catch (DamagedFileException e) {
+            throw new IOException("the snapshot " + snapshot + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    public boolean isLoaded() {
+        return unloaded.isEmpty();
+    }
+
+    /**
+     * Reads the stored tables, and builds one for the newest segments, without which nothing can be looked up. All other
+     * calls may go on meanwhile, so this one blocks a thread that is not the store's own. Call it once.
+     *
+     * @param own runs a task on the store's thread
+     * @throws DamagedFileException if it meets one
+     */
+    public void load(Executor own) {
+        List<Runnable> slowPart = new ArrayList<>();
+        await(own, () -> {
+            if (!closed && !isLoaded()) {
+                upkeep.startLoad(unloaded, forgetting.extent().onDiskThrough(), slowPart::add);
+            }
+        });
+        slowPart.forEach(Runnable::run);
+        await(own, () -> {
+            if (!closed) {
+                upkeep.finish();
+                unloaded = List.of();
+            }
+        });
+    }
+
+    private static void await(Executor own, Runnable task) {
+        try {
+            CompletableFuture.runAsync(task, own).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof DamagedFileException damage ? damage : e;
+        }
+    }
+
+    @Override
+    public boolean covers(long logIndex) {
+        return logIndex <= closedThrough;
+    }
+
+    @Override
+    public void add(Fingerprints identities, long earliestS, long latestS) {
+        requireOpen();
+        claims.applied(identities);
+        EventTimes times = new EventTimes(earliestS, latestS);
+        for (int from = 0; from < identities.size(); ) {
+            int fitting = (int) Math.min(identities.size() - from, volumes.room(forgetting.neededEntries()));
+            if (open.count() == 0) {
+                open.expect(Math.max(volumes.entriesInMemory(), forgetting.neededEntries()) / MIN_SEGMENTS);
+            }
+            int taken = open.add(identities, from, fitting, times);
+            volumes.insert(identities, from, taken);
+            from += taken;
+            if (from < identities.size()) {
+                seal(null);
+            }
+        }
+        tend();
+    }
+
+    private void seal(Segment.@Nullable End end) {
+        long offset = unclosed.stream().mapToLong(Segment::count).sum();
+        Segment segment = open.seal(folder, new Segment.Key(run, openAfterIndex, offset), end);
+        unclosed.add(segment);
+        volumes.sealed(segment);
+        upkeep.look();
+        writer.write(segment);
+    }
+
+    @Override
+    public @Nullable Search find(
+            Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+        requireOpen();
+        if (!isLoaded()) {
+            throw new IllegalStateException("the identities are not loaded yet");
+        }
+        return finder.find(identities, timesNanos, found, (FileSearch) finished);
+    }
+
+    @Override
+    public void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {
+        claimedOfLate = true;
+        claims.claim(identities, wanted, found);
+    }
+
+    @Override
+    public void dropClaims() {
+        claims.drop();
+    }
+
+    @Override
+    public long forgottenThroughS() {
+        return Math.max(forgetting.extent().forgottenThroughS(), host.inheritedThroughS.getAsLong());
+    }
+
+    @Override
+    public void olderReleaseStoppedBy(long logTimeS) {
+        forgetting.date(logTimeS);
+        holdings = forgetting.holdings();
+    }
+
+    @Override
+    public void closeGeneration(long logIndex, long keepThrough, long logTimeS) {
+        requireOpen();
+        if (covers(logIndex)) {
+            return;
+        }
+        closedThrough = logIndex;
+        if (open.count() == 0) {
+            open.clear();
+        } else {
+            Segment.End end = new Segment.End(logIndex, keepThrough, logTimeS);
+            seal(end);
+            unclosed.forEach(segment -> segment.closeGeneration(end));
+            unclosed.clear();
+            openAfterIndex = logIndex;
+        }
+        claims.shrink();
+        leading = claimedOfLate;
+        claimedOfLate = false;
+    }
+
+    @Override
+    public void forget(long served, long logTimeS) {
+        requireOpen();
+        forgetting.advance(served, logTimeS);
+        forgettingDue = true;
+        upkeep.look();
+        tend();
+    }
+
+    /** Takes in what the background has done, forgets what is due, and starts the next job. */
+    private void tend() {
+        if (!isLoaded()) {
+            return;
+        }
+        try {
+            upkeep.finish();
+        } catch (DamagedFileException e) {
+            host.damaged.accept(e);
+        }
+        if (forgettingDue && !upkeep.isBusy()) {
+            forgettingDue = false;
+            forgetting.keepWithin(host.allowance.get(), open.count());
+            holdings = forgetting.holdings();
+        }
+        upkeep.startNext(leading || claimedOfLate, forgetting.served());
+    }
+
+    /**
+     * The generations up to this index that are still remembered. One that was merged may reach beyond it.
+     *
+     * @param logIndex one that {@link #closeGeneration} was given
+     */
+    public IdentitySnapshot snapshot(long logIndex) {
+        requireOpen();
+        if (!covers(logIndex)) {
+            throw new IllegalArgumentException("no generation has closed at index " + logIndex);
+        }
+        List<Segment> segments = through(logIndex);
+        List<Path> tagFiles = volumes.full().stream()
+                .filter(volume -> isThrough(volume.segments().get(0), logIndex))
+                .map(Volume::file)
+                .filter(Objects::nonNull)
+                .map(TagFile::path)
+                .toList();
+        return new IdentitySnapshot(
+                segments, tagFiles, forgetting.extent().forSnapshot(logIndex, segments.size()), writer);
+    }
+
+    private List<Segment> through(long logIndex) {
+        return volumes.oldest(segment -> isThrough(segment, logIndex));
+    }
+
+    private static boolean isThrough(Segment segment, long logIndex) {
+        return segment.generationEnd() != null && segment.key().afterIndex() < logIndex;
+    }
+
+    /**
+     * Forces to the disk the files of this run, up to this index, that no earlier call has. It spares a replay after a
+     * power cut; the log can rebuild them if it fails.
+     */
+    public CompletableFuture<Void> sync(long logIndex) {
+        List<Segment> segments = through(logIndex);
+        return CompletableFuture.runAsync(() -> writer.sync(segments), host.syncer);
+    }
+
+    /** Deletes its own link to a damaged file, so that the next {@link #open} takes the snapshot's, or leaves it to the log. */
+    public void discard(DamagedFileException damage) {
+        requireOpen();
+        boolean unused = folder.resolve(damage.file().getFileName()).toFile().delete();
+    }
+
+    /** Whether a snapshot's file has checksums of its own, which every read checks. */
+    public static boolean checksOnRead(String fileName) {
+        return fileName.startsWith(Segment.FILE_PREFIX) || fileName.startsWith(TagFile.FILE_PREFIX);
+    }
+
+    /** How many identities it remembers, in memory or on disk. */
+    public long size() {
+        return volumes.entries() + open.count();
+    }
+
+    /** How many it finds whatever their time. */
+    public long sizeInMemory() {
+        return (isLoaded() ? volumes.entriesInMemory() : forgetting.neededEntries()) + open.count();
+    }
+
+    /** How many {@code lateness} needs in memory. */
+    public long neededSize() {
+        return forgetting.neededEntries() + open.count();
+    }
+
+    /** On and off the heap, with a table that is being built, and without the operating system's cache of the files. */
+    public long memoryBytes() {
+        return volumes.memoryBytes()
+                + upkeep.memoryBytes()
+                + open.memoryBytes()
+                + claims.memoryBytes()
+                + writer.unwrittenBytes();
+    }
+
+    /** Any thread may ask. */
+    public Holdings holdings() {
+        return holdings;
+    }
+
+    /** Freed memory would crash the JVM instead. */
+    private void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("the identity store is closed");
+        }
+    }
+
+    /** Frees its memory. The files stay for the next {@link #open}, and nothing changes them afterwards. */
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            upkeep.close();
+            writer.close();
+            files.close();
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package dev.switchyard.storage.identity;
+
+import static org.agrona.UnsafeAccess.UNSAFE;
+
+/** Memory outside the heap that starts on a cache line. */
+record OffHeap(long allocation, long start, long bytes) {
+    static final int LINE_BYTES = 64;
+
+    /** Small steps let safepoints in. */
+    private static final int ZEROED_AT_ONCE = 1 << 20;
+
+    static OffHeap unset(long bytes) {
+        long allocation = UNSAFE.allocateMemory(bytes + LINE_BYTES);
+        return new OffHeap(allocation, (allocation + LINE_BYTES - 1) & -LINE_BYTES, bytes);
+    }
+
+    static OffHeap zeroed(long bytes) {
+        OffHeap memory = unset(bytes);
+        for (long at = 0; at < bytes; at += ZEROED_AT_ONCE) {
+            UNSAFE.setMemory(memory.start + at, Math.min(ZEROED_AT_ONCE, bytes - at), (byte) 0);
+        }
+        return memory;
+    }
+
+    void free() {
+        UNSAFE.freeMemory(allocation);
+    }
+}

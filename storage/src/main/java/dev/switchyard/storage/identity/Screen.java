@@ -1,0 +1,129 @@
+package dev.switchyard.storage.identity;
+
+import static dev.switchyard.storage.identity.OffHeap.LINE_BYTES;
+import static org.agrona.UnsafeAccess.UNSAFE;
+
+import dev.switchyard.core.partition.Fingerprints;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A leader's Bloom filter of every identity in memory. It clears nearly all new events with one cache line, where the
+ * volumes would take a line each. It can neither grow nor forget, so it is built again from the files when it is worn.
+ */
+final class Screen implements AutoCloseable {
+    /** It then lets 1% of new events through. */
+    private static final int BITS_EACH_WHEN_NEW = 11;
+    /** And 6% by now. */
+    private static final int BITS_EACH_WHEN_WORN = 6;
+
+    private static final long LEAST_LINES = 512;
+    /** A build takes one range of fingerprints at a time from every segment, so that it writes within the cache. */
+    private static final long SLICE_BYTES = 512 << 10;
+
+    private static final int BATCH = 256;
+
+    private final long lines;
+    private final OffHeap memory;
+    private long entries;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
+    private int touched;
+
+    private Screen(long expected) {
+        lines = bytesFor(expected) / LINE_BYTES;
+        memory = OffHeap.zeroed(lines * LINE_BYTES);
+    }
+
+    static long bytesFor(long entries) {
+        return Math.max(LEAST_LINES, entries * BITS_EACH_WHEN_NEW / Byte.SIZE / LINE_BYTES) * LINE_BYTES;
+    }
+
+    /** Reads and checks the segments, on any thread. If it is cancelled, the result is good only for closing. */
+    static Screen of(List<Segment> segments, long expected, BooleanSupplier cancelled) {
+        Screen screen = new Screen(expected);
+        int slices = (int) Math.min(SegmentFormat.MIN_BLOCKS, Long.highestOneBit(1 + screen.memoryBytes() / SLICE_BYTES));
+        SegmentReader reader = new SegmentReader();
+        try {
+            for (int slice = 0; slice < slices && !cancelled.getAsBoolean(); slice++) {
+                for (Segment segment : segments) {
+                    reader.read(segment, slice, slices, screen::addAll);
+                }
+            }
+        } catch (RuntimeException e) {
+            screen.close();
+            throw e;
+        }
+        screen.entries = segments.stream().mapToLong(Segment::count).sum();
+        return screen;
+    }
+
+    long memoryBytes() {
+        return memory.bytes();
+    }
+
+    /** Whether it lets too many through, or is far larger than that many identities need. */
+    boolean isWorn(long entriesInMemory) {
+        return entries * BITS_EACH_WHEN_WORN > memory.bytes() * Byte.SIZE
+                || memory.bytes() > 2 * bytesFor(entriesInMemory);
+    }
+
+    void addAll(Fingerprints identities) {
+        for (int i = 0; i < identities.size(); i++) {
+            add(identities.high(i), (int) identities.low(i));
+        }
+    }
+
+    void add(long high, int low) {
+        long line = line(high);
+        long first = firstWord(line, high);
+        long second = secondWord(line, high);
+        UNSAFE.putLong(first, UNSAFE.getLong(first) | threeBits(low));
+        UNSAFE.putLong(second, UNSAFE.getLong(second) | threeBits((int) high));
+        entries++;
+    }
+
+    /** Lists the places of the identities that may have been added, and returns how many they are. */
+    int suspects(Fingerprints identities, int[] places) {
+        int count = 0;
+        for (int from = 0; from < identities.size(); from += BATCH) {
+            int until = Math.min(identities.size(), from + BATCH);
+            int sum = 0;
+            for (int i = from; i < until; i++) {
+                sum += UNSAFE.getByte(line(identities.high(i)));
+            }
+            touched = sum;
+            for (int i = from; i < until; i++) {
+                long high = identities.high(i);
+                long line = line(high);
+                long missing = (threeBits((int) identities.low(i)) & ~UNSAFE.getLong(firstWord(line, high)))
+                        | (threeBits((int) high) & ~UNSAFE.getLong(secondWord(line, high)));
+                places[count] = i;
+                count += missing == 0 ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
+    private long line(long high) {
+        return memory.start() + (((high >>> Integer.SIZE) * lines) >>> Integer.SIZE) * LINE_BYTES;
+    }
+
+    private static long firstWord(long line, long high) {
+        return line + (high >>> 18 & 3) * Long.BYTES;
+    }
+
+    private static long secondWord(long line, long high) {
+        return line + LINE_BYTES / 2 + (high >>> 20 & 3) * Long.BYTES;
+    }
+
+    /** A shift takes only the low 6 bits of its distance. */
+    private static long threeBits(int bits) {
+        return 1L << bits | 1L << (bits >>> 6) | 1L << (bits >>> 12);
+    }
+
+    @Override
+    public void close() {
+        memory.free();
+    }
+}
