@@ -23,6 +23,7 @@ final class StatusText {
         Settings settings = status.settings();
         Status.Ramp ramp = status.ramp();
         return headline(status.logTime().toString(), status.epoch(), status.caughtUp())
+                + (status.epoch() == 0 ? "" : "Identities are remembered since " + status.rememberedSince() + ".\n")
                 + "Windows %s, lateness %s, grace %s, %s.\n\n"
                         .formatted(
                                 settings.windowsS().stream()
