@@ -147,7 +147,8 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         screening.applied(identities);
         EventTimes times = new EventTimes(earliestS, latestS);
         for (int from = 0; from < identities.size(); ) {
-            int fitting = (int) Math.min(identities.size() - from, volumes.room(forgetting.neededEntries()) - open.count());
+            int fitting =
+                    (int) Math.min(identities.size() - from, volumes.room(forgetting.neededEntries()) - open.count());
             if (open.count() == 0) {
                 open.expect(Math.max(volumes.entriesInMemory(), forgetting.neededEntries()) / MIN_SEGMENTS);
             }

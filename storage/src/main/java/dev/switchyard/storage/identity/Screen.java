@@ -42,7 +42,8 @@ final class Screen implements AutoCloseable {
     /** Reads and checks the segments, on any thread. If it is cancelled, the result is good only for closing. */
     static Screen of(List<Segment> segments, long expected, BooleanSupplier cancelled) {
         Screen screen = new Screen(expected);
-        int slices = (int) Math.min(SegmentFormat.MIN_BLOCKS, Long.highestOneBit(1 + screen.memoryBytes() / SLICE_BYTES));
+        int slices =
+                (int) Math.min(SegmentFormat.MIN_BLOCKS, Long.highestOneBit(1 + screen.memoryBytes() / SLICE_BYTES));
         SegmentReader reader = new SegmentReader();
         try {
             for (int slice = 0; slice < slices && !cancelled.getAsBoolean(); slice++) {

@@ -38,7 +38,12 @@ final class Upkeep {
     private boolean failing;
     private volatile boolean closed;
 
-    Upkeep(Volumes volumes, Screening screening, SegmentWriter writer, Executor background, Consumer<List<Path>> retire) {
+    Upkeep(
+            Volumes volumes,
+            Screening screening,
+            SegmentWriter writer,
+            Executor background,
+            Consumer<List<Path>> retire) {
         this.volumes = volumes;
         this.screening = screening;
         this.writer = writer;

@@ -124,7 +124,8 @@ final class Volumes implements AutoCloseable {
         }
         if (next == null) {
             // The oldest volume is the next to leave, so counting it would make each new one larger than the last.
-            long staying = entriesInMemory - (inMemory.isEmpty() ? 0 : inMemory.get(0).entries());
+            long staying =
+                    entriesInMemory - (inMemory.isEmpty() ? 0 : inMemory.get(0).entries());
             long held = Math.max(needed, staying);
             long share = Math.max(Math.min(held, SMALL_STORE_ENTRIES), held / SHARE);
             prepare(Math.max(LEAST_ENTRIES, Math.min(MOST_ENTRIES, share)));

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -236,7 +238,8 @@ class DiskIdentityStoreTest {
     void aDiskThatKeepsRefusingStopsTheStoreInsteadOfFillingMemory() throws IOException {
         try (DiskIdentityStore store = open(null, -1)) {
             Folders.delete(root.resolve("cache"));
-            assertThatThrownBy(() -> load(store, 0, 200, 50_000, 200)).hasMessageContaining("cannot write identities");
+            assertThatThrownBy(() -> IntStream.range(0, 200).forEach(i -> load(List.of(store), i, 50_000, 200)))
+                    .hasMessageContaining("cannot write identities");
         }
     }
 
@@ -249,38 +252,61 @@ class DiskIdentityStoreTest {
     }
 
     @Test
-    void memoryIsUnderItsShareOfElevenBytesAnIdentityAtASteadySizeAndIsGivenBack() throws IOException {
-        try (DiskIdentityStore store = open(null, -1)) {
-            assertThat(store.memoryBytes()).isLessThan(4096);
-            load(store, 0, 100, 100_000, 80);
-            assertThat(meanBytesEach(store, 100, 40, 100_000, 80)).isLessThan(11.0 / 3);
-            load(store, 140, 90, 0, 80);
-            assertThat(store.size()).isZero();
-            assertThat(store.memoryBytes()).isLessThan(64 << 10);
-            assertThat(Folders.list(root.resolve("cache"), Segment.FILE_PREFIX)).isEmpty();
+    void threeReplicasTakeUnderElevenBytesAnIdentityGrowingOrSteadyAndGiveThemBack() throws IOException {
+        try (DiskIdentityStore leader = open(null, -1);
+                DiskIdentityStore follower = DiskIdentityStore.open(root.resolve("b"), null, -1, host(Runnable::run))) {
+            assertThat(leader.memoryBytes()).isLessThan(4096);
+            meanBytesEach(leader, follower, 0, 40, 100_000);
+            assertThat(meanBytesEach(leader, follower, 40, 80, 100_000))
+                    .as("growing")
+                    .isLessThan(11);
+            assertThat(meanBytesEach(leader, follower, 80, 160, 100_000))
+                    .as("steady")
+                    .isLessThan(11);
+            meanBytesEach(leader, follower, 160, 280, 50_000);
+            assertThat(meanBytesEach(leader, follower, 280, 320, 50_000))
+                    .as("at half the load")
+                    .isLessThan(12);
+            for (int generation = 320; generation < 410; generation++) {
+                load(List.of(leader, follower), generation, 0, 80);
+            }
+            assertThat(leader.size()).isZero();
+            assertThat(leader.memoryBytes() + follower.memoryBytes()).isLessThan(64 << 10);
+            assertThat(Folders.list(root.resolve("cache"), "")).hasSize(1);
         }
+    }
+
+    private static double meanBytesEach(
+            DiskIdentityStore leader, DiskIdentityStore follower, int first, int end, int identities) {
+        double sum = 0;
+        for (int generation = first; generation < end; generation++) {
+            load(List.of(leader, follower), generation, identities, 80);
+            sum += (leader.memoryBytes() + 2.0 * follower.memoryBytes()) / leader.size();
+        }
+        return sum / (end - first);
     }
 
     @Test
-    void memoryIsUnderItsShareOfElevenBytesAnIdentityWhileTheStoreGrowsAndFollowsALoadThatHalves() throws IOException {
-        try (DiskIdentityStore store = open(null, -1)) {
-            load(store, 0, 40, 100_000, 100);
-            assertThat(meanBytesEach(store, 40, 60, 100_000, 100)).isLessThan(11.0 / 3);
-            load(store, 100, 160, 50_000, 100);
-            assertThat(meanBytesEach(store, 260, 40, 50_000, 100)).isLessThan(4);
+    void aReplicaThatLeadsAgainFindsWhatOtherLeadersAddedMeanwhile() throws IOException {
+        Queue<Runnable> background = new ArrayDeque<>();
+        try (DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, host(background::add))) {
+            SplittableRandom random = new SplittableRandom(4);
+            for (int step = 0; step < 300; step++) {
+                Model.Entry entry = model.append(random.nextInt(3000), random.nextBoolean(), 20);
+                Fingerprints added = Model.fingerprints(entry.ids());
+                if (step % 40 < 36) {
+                    assertThat(claim(store, added)).isZero();
+                }
+                while (random.nextBoolean() && !background.isEmpty()) {
+                    background.remove().run();
+                }
+                Model.apply(entry, store);
+                Model.Entry earlier = model.log.get(Math.max(0, step - random.nextInt(12)));
+                assertThat(Model.count(store, earlier.ids(), 0))
+                        .isEqualTo(earlier.ids().size());
+            }
+            model.check(store);
         }
-    }
-
-    /** No moment may take six. */
-    private static double meanBytesEach(
-            DiskIdentityStore store, int first, int generations, int identities, long horizon) {
-        double sum = 0;
-        for (int generation = first; generation < first + generations; generation++) {
-            load(store, generation, 1, identities, horizon);
-            assertThat(store.memoryBytes()).isLessThan(6 * store.size());
-            sum += (double) store.memoryBytes() / store.size();
-        }
-        return sum / generations;
     }
 
     @Test
@@ -333,16 +359,16 @@ class DiskIdentityStoreTest {
         return model.log.get(model.log.size() - 1).index();
     }
 
-    /** As a leader would, and without a model, which would take far more memory than the store. */
-    private static void load(DiskIdentityStore store, int first, int generations, int identities, long horizon) {
-        for (int generation = first; generation < first + generations; generation++) {
-            SplittableRandom random = new SplittableRandom(generation);
-            for (int done = 0; done < identities; done += 2000) {
-                Fingerprints batch = new Fingerprints();
-                IntStream.range(0, 2000).forEach(i -> batch.add(random.nextLong(), random.nextLong()));
-                assertThat(claim(store, batch)).isZero();
-                store.add(batch, 0, 0);
-            }
+    /** The first store leads. There is no model, which would take far more memory than the stores. */
+    private static void load(List<DiskIdentityStore> stores, int generation, int identities, long horizon) {
+        SplittableRandom random = new SplittableRandom(generation);
+        for (int done = 0; done < identities; done += 2000) {
+            Fingerprints batch = new Fingerprints();
+            IntStream.range(0, 2000).forEach(i -> batch.add(random.nextLong(), random.nextLong()));
+            assertThat(claim(stores.get(0), batch)).isZero();
+            stores.forEach(store -> store.add(batch, 0, 0));
+        }
+        for (DiskIdentityStore store : stores) {
             store.closeGeneration(generation, generation + horizon, generation);
             store.forget(generation, generation);
         }
