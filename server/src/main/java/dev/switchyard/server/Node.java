@@ -214,7 +214,7 @@ public final class Node implements AutoCloseable {
                 .route());
         routes.add(new LateBilling(ingest.refusals(), ingest.gateway()).route());
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
-        routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes());
+        routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
         routes.add(new AdjustedRowsRoute(ledger, config.charter().settings()).route(reads));
         keep(new HttpApi(clientNetwork.loops(), tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port);

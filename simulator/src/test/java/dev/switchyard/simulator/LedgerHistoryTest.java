@@ -38,12 +38,13 @@ class LedgerHistoryTest {
     void restoringAndGoingOnEqualsNeverStopping(long seed) {
         List<Bytes> log = logOf(seed);
         MemorySealedStore otherSealed = new MemorySealedStore();
-        LedgerState restarted = LedgerReplica.emptyState(settings, GroupId.LEDGER, otherSealed);
+        HeapFiles files = new HeapFiles();
+        LedgerState restarted = LedgerReplica.emptyState(settings, GroupId.LEDGER, otherSealed, files);
         for (Bytes entry : log) {
             ledger.apply(entry);
             List<Bytes> frames = new ArrayList<>();
             restarted.write(frames::add);
-            restarted = LedgerReplica.emptyState(settings, GroupId.LEDGER, otherSealed);
+            restarted = LedgerReplica.emptyState(settings, GroupId.LEDGER, otherSealed, files);
             restarted.read(frames.iterator()::next);
             restarted.apply(entry);
             assertThat(restarted.reads().cursors(0)).isEqualTo(ledger.reads().cursors(0));

@@ -9,10 +9,11 @@ import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.End;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
+import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -90,16 +91,30 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     /** Sealing gives a window a new position, so those that the file lacks all come after its last. */
-    private void fetch(ClusterApi api, long throughPosition, OutputStream draft) {
+    private void fetch(ClusterApi api, long throughPosition, OutputStream draft) throws IOException {
         long copied = written.windows();
-        for (long before = -1; before < written.windows(); ) {
-            before = written.windows();
-            append(
-                    Bytes.of(api.getBytes(
-                            "/v1/backup/windows?after=" + written.position() + "&through=" + throughPosition)),
-                    draft);
+        // One window may be larger than memory, and a reply that breaks off is asked for again.
+        Path page = Files.createTempFile(file.toAbsolutePath().getParent(), ".switchyard-page", "");
+        try {
+            for (long before = -1; before < written.windows(); ) {
+                before = written.windows();
+                api.download("/v1/backup/windows?after=" + written.position() + "&through=" + throughPosition, page);
+                append(page, draft);
+            }
+        } finally {
+            Files.deleteIfExists(page);
         }
         fetched = written.windows() - copied;
+    }
+
+    private void append(Path page, OutputStream draft) throws IOException {
+        try (InputStream in = Files.newInputStream(page)) {
+            for (byte[] slice = in.readNBytes(RestoreSlice.MAX_BYTES);
+                    slice.length > 0;
+                    slice = in.readNBytes(RestoreSlice.MAX_BYTES)) {
+                append(Bytes.of(slice), draft);
+            }
+        }
     }
 
     private void fetchAdjustments(ClusterApi api, long throughPosition, OutputStream draft) {
@@ -112,9 +127,7 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     private void append(BackupRecord record, OutputStream draft) {
-        Encoder frame = new Encoder();
-        BackupFormat.writeFrame(record, frame);
-        append(frame.bytes(), draft);
+        append(BackupFormat.frame(record), draft);
     }
 
     /** Everything passes the checks of a restore before it is written. */

@@ -58,7 +58,7 @@ public final class RestoreCommand extends ClusterCommand {
     public Integer call() throws IOException {
         List<Window> windows = new ArrayList<>();
         BackupFile backup = BackupFile.check(file, record -> {
-            if (record instanceof BackupRecord.Sealed sealed) {
+            if (record instanceof BackupRecord.Sealed sealed && sealed.last()) {
                 windows.add(sealed.header().window());
             }
         });

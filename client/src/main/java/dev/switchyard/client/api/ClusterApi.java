@@ -11,7 +11,10 @@ import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,6 +32,9 @@ public final class ClusterApi {
     private static final String JSON = "application/json";
     private static final byte[] NO_BODY = {};
     private static final ObjectReader ROWS = Json.MAPPER.readerFor(Row.class);
+
+    /** A node sorts a large reply before it begins to send it. */
+    private static final Duration LARGE_REPLY_WAIT = Duration.ofMinutes(5);
 
     private final HttpCalls calls;
     private final Duration patience;
@@ -86,6 +92,15 @@ public final class ClusterApi {
 
     public byte[] getBytes(String path) {
         return read(path, Duration.ZERO, InputStream::readAllBytes);
+    }
+
+    /** Saves a reply of any size, in place of what the file holds. */
+    public void download(String path, Path file) {
+        read(path, LARGE_REPLY_WAIT, body -> {
+            try (OutputStream out = Files.newOutputStream(file)) {
+                return body.transferTo(out);
+            }
+        });
     }
 
     /** Posts bytes that do no harm if they arrive twice, so it goes on to the next node whatever the failure. */

@@ -35,6 +35,7 @@ public final class BackupFormat {
     private static final int SEALED = 2;
     private static final int END = 3;
     private static final int ADJUSTED = 4;
+    private static final int SEALED_PART = 5;
 
     private BackupFormat() {}
 
@@ -54,8 +55,11 @@ public final class BackupFormat {
     public static void writeFrame(BackupRecord record, Encoder out) {
         Encoder body = new Encoder();
         if (record instanceof Sealed sealed) {
-            sealed.header().write(body.putByte(SEALED));
+            sealed.header().write(body.putByte(sealed.isWhole() ? SEALED : SEALED_PART));
             body.putList(sealed.blocks(), body::putBytes);
+            if (!sealed.isWhole()) {
+                body.putVarint(sealed.part()).putBoolean(sealed.last());
+            }
         } else if (record instanceof Adjusted adjusted) {
             adjusted.block().write(body.putByte(ADJUSTED));
         } else {
@@ -63,6 +67,12 @@ public final class BackupFormat {
         }
         long word = wordOf(body.bytes());
         out.putFixed(word).putFixed(~word).putRaw(body.bytes());
+    }
+
+    public static Bytes frame(BackupRecord record) {
+        Encoder out = new Encoder();
+        writeFrame(record, out);
+        return out.bytes();
     }
 
     /** The length of the frame that begins with this head. */
@@ -97,6 +107,8 @@ public final class BackupFormat {
         return switch (in.getByte()) {
             case START -> in.getJson(Start.class);
             case SEALED -> new Sealed(WindowHeader.read(in), in.getList(Decoder::getBytes));
+            case SEALED_PART ->
+                new Sealed(WindowHeader.read(in), in.getList(Decoder::getBytes), in.getInt(), in.getBoolean());
             case ADJUSTED -> new Adjusted(AdjustmentBlock.read(in));
             case END -> in.getJson(End.class);
             default -> throw new MalformedException("a record is of an unknown kind");

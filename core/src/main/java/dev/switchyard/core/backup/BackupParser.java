@@ -23,6 +23,9 @@ public final class BackupParser {
     private long position;
     private long adjustedThrough;
 
+    /** How many parts of the next window it has had. */
+    private int parts;
+
     private boolean ended;
 
     /** Where the next slice must begin. */
@@ -95,6 +98,7 @@ public final class BackupParser {
 
     private void check(@Nullable BackupRecord record) {
         require(record != null && (record instanceof Start) == (start == null), "its records are out of order");
+        require(parts == (record instanceof Sealed next ? next.part() : 0), "it lacks a part of a window");
         if (record instanceof End end) {
             require(end.windows() == windows, "it should hold " + end.windows() + " windows, and holds " + windows);
             require(start != null && start.adjustedThrough() == adjustedThrough, "it lacks its last adjustments");
@@ -125,8 +129,9 @@ public final class BackupParser {
         if (record instanceof Start first) {
             start = first;
         } else if (record instanceof Sealed sealed) {
-            windows++;
-            position = sealed.header().position();
+            parts = sealed.last() ? 0 : parts + 1;
+            windows += sealed.last() ? 1 : 0;
+            position = sealed.last() ? sealed.header().position() : position;
         } else if (record instanceof Adjusted adjusted) {
             adjustedThrough = adjusted.block().lastPosition();
         } else {
@@ -141,7 +146,7 @@ public final class BackupParser {
     }
 
     public void write(Encoder out) {
-        out.putVarint(parsedBytes).putVarint(windows).putVarint(position).putBoolean(ended);
+        out.putVarint(parsedBytes).putVarint(windows).putVarint(position).putVarint(2L * parts + (ended ? 1 : 0));
         out.putBytes(unparsed.bytes()).putBoolean(start != null);
         if (start != null) {
             out.putJson(start);
@@ -156,7 +161,9 @@ public final class BackupParser {
         parser.parsedBytes = in.getVarint();
         parser.windows = in.getVarint();
         parser.position = in.getVarint();
-        parser.ended = in.getBoolean();
+        int partsAndEnded = in.getInt(); // Earlier releases stored only its lowest bit.
+        parser.parts = partsAndEnded / 2;
+        parser.ended = partsAndEnded % 2 == 1;
         parser.unparsed.putRaw(in.getBytes());
         parser.start = in.getBoolean() ? in.getJson(Start.class) : null;
         parser.adjustedThrough = parser.holdsAdjustments() ? in.getVarint() : 0;

@@ -4,7 +4,9 @@ import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.control.Retention;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.spill.Page;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
 import java.util.List;
@@ -32,8 +34,37 @@ public sealed interface BackupRecord {
         }
     }
 
-    /** @param blocks rows, each block of one bucket, in bucket order */
-    record Sealed(WindowHeader header, List<Bytes> blocks) implements BackupRecord {
+    /**
+     * A window, or a part of a large one. The parts follow each other, and hold each bucket's rows in sorted order.
+     *
+     * @param blocks rows, each block of one bucket, in bucket order
+     * @param part counts from 0
+     */
+    record Sealed(WindowHeader header, List<Bytes> blocks, int part, boolean last) implements BackupRecord {
+        /** A window with more rows than this comes in parts. */
+        public static final int MAX_WHOLE_BYTES = 4 << 20;
+
+        public Sealed(WindowHeader header, List<Bytes> blocks) {
+            this(header, blocks, 0, true);
+        }
+
+        public static Sealed of(WindowHeader header, List<Page> pages, int part, boolean last) {
+            Map<Integer, Encoder> byBucket = new TreeMap<>();
+            pages.forEach(page -> byBucket.computeIfAbsent(page.bucket(), first -> new Encoder(0))
+                    .putRaw(page.rows()));
+            return new Sealed(
+                    header, byBucket.values().stream().map(Encoder::bytes).toList(), part, last);
+        }
+
+        /** Stands for a window that must be read in parts. */
+        public static Sealed tooLarge(WindowHeader header) {
+            return new Sealed(header, List.of(), 0, false);
+        }
+
+        public boolean isWhole() {
+            return part == 0 && last;
+        }
+
         /** Throws {@link MalformedException} unless every row is readable and in its bucket's block. */
         public SortedMap<Integer, Bytes> byBucket() {
             SortedMap<Integer, Bytes> found = new TreeMap<>();

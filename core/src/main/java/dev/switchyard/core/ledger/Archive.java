@@ -2,7 +2,7 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.backup.BackupFormat;
-import dev.switchyard.core.backup.BackupRecord;
+import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.spill.RowsGoneException;
@@ -33,11 +33,23 @@ final class Archive {
         adjustments = new AdjustmentBook(store.adjustments());
     }
 
-    void put(WindowHeader header, SortedMap<Integer, Bytes> blocks) {
+    /** @param blocks those of the record's that belong here */
+    void put(Sealed record, SortedMap<Integer, Bytes> blocks) {
+        WindowHeader header = record.header();
         Source<Page> pages = Source.<Map.Entry<Integer, Bytes>>of(List.copyOf(blocks.entrySet()))
-                .flatMap(block -> Source.of(Page.of(block.getKey(), block.getValue())));
-        store.put(
-                header.window(), header.position(), header.write(new Encoder()).bytes(), pages);
+                .flatMap(block -> Source.of(
+                        record.isWhole()
+                                ? Page.of(block.getKey(), block.getValue())
+                                : Page.sorted(block.getKey(), block.getValue())));
+        if (record.last()) {
+            store.put(
+                    header.window(),
+                    header.position(),
+                    header.write(new Encoder()).bytes(),
+                    pages);
+        } else {
+            store.putAhead(header.window(), pages);
+        }
     }
 
     void seal(WindowHeader header, Rows rows, Runnable release) {
@@ -100,25 +112,26 @@ final class Archive {
                 .toList();
     }
 
-    /** The next windows of a backup, as frames. None means that there are no more. */
+    /** The next windows of a backup, as frames. None means that there are no more. {@link Sealed#tooLarge} comes alone. */
     Bytes frames(long afterPosition, long throughPosition) {
         Encoder out = new Encoder();
         for (WindowHeader header : headersAfter(afterPosition, PAGE_WINDOWS)) {
             if (header.position() > throughPosition || out.size() > BackupFormat.PAGE_BYTES) {
                 break;
             }
-            BackupFormat.writeFrame(new BackupRecord.Sealed(header, blocks(header.window())), out);
+            Sealed record = record(header);
+            if (!record.isWhole()) {
+                return out.size() > 0 ? out.bytes() : BackupFormat.frame(record);
+            }
+            BackupFormat.writeFrame(record, out);
         }
         return out.bytes();
     }
 
-    private List<Bytes> blocks(Window window) {
-        Map<Integer, Encoder> byBucket = new TreeMap<>();
-        store.rows(window)
-                .pages(BucketSet.ALL)
-                .forEach(page -> byBucket.computeIfAbsent(page.bucket(), first -> new Encoder(0))
-                        .putRaw(page.rows()));
-        return byBucket.values().stream().map(Encoder::bytes).toList();
+    private Sealed record(WindowHeader header) {
+        Source<Page> pages = store.rows(header.window()).pages(BucketSet.ALL);
+        List<Page> first = Page.take(pages, Sealed.MAX_WHOLE_BYTES);
+        return pages.next() == null ? Sealed.of(header, first, 0, true) : Sealed.tooLarge(header);
     }
 
     void write(Encoder out) {

@@ -5,17 +5,16 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Through which tick one lane has committed in each partition, with the chunks of commits that are still arriving. */
 final class LaneCursors {
     private final long[] cursorsS;
     private final int shards;
-    private final Map<Integer, List<Commit>> staged = new TreeMap<>();
+    private final Map<Integer, StagedCommit> staged = new TreeMap<>();
     private long busyUntilS;
     private long lowestS = -1;
     /** Windows, and the root, see no cursor past this tick. */
@@ -31,31 +30,39 @@ final class LaneCursors {
         return chunk.fromS() == cursorsS[chunk.partition()];
     }
 
-    /** Takes a chunk of the next commit, and returns all the commit's chunks once they are here. */
-    List<Commit> stage(Commit chunk) {
-        List<Commit> chunks = staged.get(chunk.partition());
-        if (chunks == null || chunks.get(0).attempt() != chunk.attempt() || !isNext(chunks.get(0))) {
+    /** Takes a chunk of the next commit. If that makes it whole, returns its earlier chunks, which last until {@link #unstage}. */
+    @Nullable
+    StagedCommit stage(Commit chunk, RowSpace space) {
+        StagedCommit earlier = staged.get(chunk.partition());
+        if (earlier == null || !earlier.isOf(chunk)) {
             if (chunk.chunk() != 0) {
-                return List.of();
+                return null;
             }
-            chunks = new ArrayList<>();
-            staged.put(chunk.partition(), chunks);
+            unstage(chunk.partition());
+            earlier = new StagedCommit(space);
         }
-        if (chunk.chunk() != chunks.size()) {
-            return List.of();
+        if (chunk.chunk() != earlier.size()) {
+            return null;
         }
-        chunks.add(chunk);
-        if (!chunk.last()) {
-            return List.of();
+        if (chunk.last()) {
+            return earlier;
         }
-        staged.remove(chunk.partition());
-        return chunks;
+        earlier.add(chunk);
+        staged.put(chunk.partition(), earlier);
+        return null;
+    }
+
+    void unstage(int partition) {
+        StagedCommit earlier = staged.remove(partition);
+        if (earlier != null) {
+            earlier.discard();
+        }
     }
 
     void move(int partition, long toS) {
         if (toS > cursorsS[partition]) {
             cursorsS[partition] = toS;
-            staged.remove(partition);
+            unstage(partition);
             lowestS = -1;
         }
     }
@@ -143,15 +150,15 @@ final class LaneCursors {
     void write(Encoder out) {
         out.putVarint(busyUntilS);
         Arrays.stream(cursorsS).forEach(out::putVarint);
-        out.putList(staged.values(), chunks -> out.putList(chunks, chunk -> chunk.write(out)));
+        out.putList(staged.values(), commit -> commit.write(out));
     }
 
-    static LaneCursors read(Decoder in, Settings settings) {
+    static LaneCursors read(Decoder in, Settings settings, RowSpace space) {
         LaneCursors lane = new LaneCursors(settings, 0);
         lane.busyUntilS = in.getVarint();
         Arrays.setAll(lane.cursorsS, partition -> in.getVarint());
-        in.getList(chunks -> chunks.getList(Commit::read))
-                .forEach(chunks -> lane.staged.put(chunks.get(0).partition(), chunks));
+        in.getList(each -> StagedCommit.read(each, space))
+                .forEach(commit -> lane.staged.put(commit.partition(), commit));
         return lane;
     }
 }

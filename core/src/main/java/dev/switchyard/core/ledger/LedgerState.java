@@ -135,24 +135,38 @@ public final class LedgerState {
             ignoredCommits += chunk.last() ? 1 : 0;
             return;
         }
-        List<Commit> chunks = cursors.stage(chunk);
-        List<Checked> shares = new ArrayList<>();
-        for (Commit each : chunks) {
-            if (!each.applies()) {
-                refuse(chunk, "its rows are malformed");
-                return;
-            }
-            for (Commit.Block block : each.blocks()) {
-                if (!divide(each, block, shares)) {
-                    refuse(chunk, "it has rows that are not its own");
-                    return;
-                }
-            }
+        StagedCommit earlier = cursors.stage(chunk, space);
+        if (earlier == null) {
+            return;
         }
-        if (!chunks.isEmpty()) {
+        // The earlier chunks are read twice, since they may not fit in memory together.
+        List<Checked> shares = new ArrayList<>();
+        if (earlier.chunks().filter(each -> !check(each, new ArrayList<>())).next() == null && check(chunk, shares)) {
+            earlier.chunks().forEach(each -> {
+                List<Checked> own = new ArrayList<>();
+                each.blocks().forEach(block -> divide(each, block, own));
+                own.forEach(share -> add(chunk, share));
+                space.maintain();
+            });
             shares.forEach(share -> add(chunk, share));
             cursors.move(chunk.partition(), chunk.toS());
         }
+        cursors.unstage(chunk.partition());
+    }
+
+    /** Refuses the chunk's commit unless all its rows can be added, as the shares that it lists. */
+    private boolean check(Commit chunk, List<Checked> shares) {
+        if (!chunk.applies()) {
+            refuse(chunk, "its rows are malformed");
+            return false;
+        }
+        for (Commit.Block block : chunk.blocks()) {
+            if (!divide(chunk, block, shares)) {
+                refuse(chunk, "it has rows that are not its own");
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The lane's cursor stays, so its worker makes the commit again. */
@@ -285,7 +299,7 @@ public final class LedgerState {
         Decoder in = new Decoder(space.read(frames)).expectFormat(format(), "a ledger snapshot");
         ignoredCommits = in.getVarint();
         refusedCommits = in.getVarint();
-        progress.read(in);
+        progress.read(in, space);
         shadows.read(in);
         restoration.read(in);
         if (progress.isRoot()) {

@@ -217,13 +217,13 @@ final class Progress {
         out.putList(lanes.entrySet(), lane -> lane.getValue().write(out.putJson(lane.getKey())));
     }
 
-    void read(Decoder in) {
+    void read(Decoder in, RowSpace space) {
         timeS = in.getVarint();
         firstTickS = in.getVarint();
         routing = in.getJson(Routing.class);
         recent = timeS == 0 ? routing : routing.prunedAt(timeS, settings);
         for (int left = in.getInt(); left > 0; left--) {
-            lanes.put(in.getJson(Lane.class), LaneCursors.read(in, settings));
+            lanes.put(in.getJson(Lane.class), LaneCursors.read(in, settings, space));
         }
     }
 }

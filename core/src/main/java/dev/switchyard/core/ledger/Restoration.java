@@ -136,7 +136,7 @@ final class Restoration {
                 && settings.sealsAtS(sealed.header().window()) <= progress.firstTickS()) {
             SortedMap<Integer, Bytes> own = sealed.byBucket();
             own.keySet().removeIf(bucket -> !progress.holds(bucket));
-            archive.put(sealed.header(), own);
+            archive.put(sealed, own);
         } else if (record instanceof BackupRecord.Adjusted adjusted
                 && !progress.group().isLedgerShard()) {
             archive.adjustments.put(adjusted.block());

@@ -38,6 +38,27 @@ public record Page(int bucket, Bytes rows, boolean sorted) {
         return pages;
     }
 
+    /** The next pages, until they hold so many bytes or there are no more. */
+    public static List<Page> take(Source<Page> pages, int bytes) {
+        List<Page> taken = new ArrayList<>();
+        for (int left = bytes; left > 0; ) {
+            Page page = pages.next();
+            if (page == null) {
+                break;
+            }
+            taken.add(page);
+            left -= page.rows.length();
+        }
+        return taken;
+    }
+
+    /** @param block not empty, and all of one bucket */
+    public static Page holding(Bytes block) {
+        RowReader first = new RowReader(block);
+        first.next();
+        return new Page(first.bucket(), block, false);
+    }
+
     /** Cuts a block at the ends of rows, into pieces of a little over that size. */
     public static Source<Bytes> cut(Bytes block, int pieceBytes) {
         RowReader row = new RowReader(block);

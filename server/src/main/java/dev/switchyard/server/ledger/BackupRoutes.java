@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreSlice;
@@ -11,6 +12,7 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
+import dev.switchyard.server.http.RowReads;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,13 +32,17 @@ public final class BackupRoutes {
         adjustments = ledger.adjustments();
     }
 
-    public List<Route> routes() {
+    public List<Route> routes(RowReads reads) {
         return List.of(
                 Route.get(
                         "/v1/backup",
                         Access.READ_ALL,
                         request -> ledger.history().thenCombine(adjustments.cut(), this::start)),
-                Route.get("/v1/backup/windows", Access.READ_ALL, request -> page(request, ledger::frames))
+                Route.get(
+                                "/v1/backup/windows",
+                                Access.READ_ALL,
+                                request -> page(request, ledger::frames)
+                                        .thenCompose(page -> inPartsIfLarge(page, request, reads)))
                         .withQuery("after", "through"),
                 Route.get("/v1/backup/adjustments", Access.READ_ALL, request -> page(request, adjustments::frames))
                         .withQuery("after", "through"),
@@ -61,6 +67,13 @@ public final class BackupRoutes {
                         request.number("after", 0, Long.MAX_VALUE, 0),
                         request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE))
                 .thenApply(page -> Response.of(200, "application/octet-stream", page));
+    }
+
+    private static CompletableFuture<Response> inPartsIfLarge(Response page, Request request, RowReads reads) {
+        List<BackupRecord> records = BackupFormat.readFrames(page.body());
+        return records.size() == 1 && records.get(0) instanceof BackupRecord.Sealed sealed && !sealed.isWhole()
+                ? reads.answer(request, new BackupPartsQuery(sealed.header()))
+                : CompletableFuture.completedFuture(page);
     }
 
     private CompletableFuture<Response> restore(Request request) {

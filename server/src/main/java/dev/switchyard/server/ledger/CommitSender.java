@@ -11,7 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Carries a node's commits to the groups of the ledger that hold their partitions, and brings back cursors. */
 public final class CommitSender implements AutoCloseable {
-    private static final long MAX_QUEUED_BYTES = 64L << 20;
+    private static final long MAX_QUEUED_BYTES =
+            Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 32);
 
     /** A partition that this node leads. It is called on the sender's thread. */
     @FunctionalInterface

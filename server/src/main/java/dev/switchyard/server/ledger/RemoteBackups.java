@@ -7,19 +7,18 @@ import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.spill.Page;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.transport.Futures;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -47,40 +46,41 @@ record RemoteBackups(LedgerCalls calls, Settings settings) {
         List<WindowHeader> headers = BackupFormat.readFrames(rowless).stream()
                 .map(record -> ((Sealed) record).header())
                 .toList();
-        CompletableFuture<Encoder> page = CompletableFuture.completedFuture(new Encoder());
-        for (WindowHeader header : headers) {
-            page = page.thenCompose(out ->
-                    out.size() > BackupFormat.PAGE_BYTES ? CompletableFuture.completedFuture(out) : add(header, out));
-        }
-        return page.thenCompose(out -> out.size() > 0 || headers.isEmpty()
-                ? CompletableFuture.completedFuture(out.bytes())
-                : frames(headers.get(headers.size() - 1).position(), throughPosition));
+        return gather(headers, new Encoder())
+                .thenCompose(frames -> !frames.isEmpty() || headers.isEmpty()
+                        ? CompletableFuture.completedFuture(frames)
+                        : frames(headers.get(headers.size() - 1).position(), throughPosition));
     }
 
-    /** Leaves out a window that has expired meanwhile. */
-    private CompletableFuture<Encoder> add(WindowHeader header, Encoder out) {
-        HeldRows sink = new HeldRows(Long.MAX_VALUE);
+    private CompletableFuture<Bytes> gather(List<WindowHeader> headers, Encoder out) {
+        if (headers.isEmpty() || out.size() > BackupFormat.PAGE_BYTES) {
+            return CompletableFuture.completedFuture(out.bytes());
+        }
+        return record(headers.get(0)).thenCompose(record -> {
+            if (record.isPresent() && !record.get().isWhole()) {
+                return CompletableFuture.completedFuture(
+                        out.size() > 0 ? out.bytes() : BackupFormat.frame(record.get()));
+            }
+            record.ifPresent(whole -> BackupFormat.writeFrame(whole, out));
+            return gather(headers.subList(1, headers.size()), out);
+        });
+    }
+
+    /** Empty if the window has expired meanwhile. */
+    private CompletableFuture<Optional<Sealed>> record(WindowHeader header) {
+        HeldRows sink = new HeldRows(Sealed.MAX_WHOLE_BYTES);
         return new WindowFetch(calls, settings, Selection.ALL, sink)
                 .of(header.window(), 1, 0)
-                .thenApply(reads -> {
-                    if (!reads.get(0).rows().expired()) {
-                        Map<Integer, Encoder> byBucket = new TreeMap<>();
-                        for (Bytes block : sink.blocks()) {
-                            RowReader first = new RowReader(block);
-                            first.next();
-                            byBucket.computeIfAbsent(first.bucket(), bucket -> new Encoder())
-                                    .putRaw(block);
-                        }
-                        BackupFormat.writeFrame(
-                                new Sealed(
-                                        header,
-                                        byBucket.values().stream()
-                                                .map(Encoder::bytes)
-                                                .toList()),
-                                out);
-                    }
-                    return out;
-                });
+                .thenApply(reads -> reads.get(0).rows().expired()
+                        ? Optional.<Sealed>empty()
+                        : Optional.of(Sealed.of(
+                                header,
+                                sink.blocks().stream().map(Page::holding).toList(),
+                                0,
+                                true)))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof RowSink.TooLarge
+                        ? CompletableFuture.completedFuture(Optional.of(Sealed.tooLarge(header)))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Every group reads the whole backup and keeps its own part. The answer is that of the one furthest behind. */

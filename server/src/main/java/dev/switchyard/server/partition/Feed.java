@@ -31,6 +31,7 @@ final class Feed implements RunListener {
 
     /** Where its results go. It is called on the partition's loop. */
     interface Sink {
+        /** Any thread may ask. */
         boolean hasRoom();
 
         void committed(Commit chunk);
@@ -45,7 +46,7 @@ final class Feed implements RunListener {
     private final Source source;
     private final WorkerProcess worker;
     private final Task task;
-    private Sink sink;
+    private volatile Sink sink;
     private long fedIndex;
     private long uncreditedBytes;
     private boolean reading;
@@ -123,6 +124,11 @@ final class Feed implements RunListener {
     @Override
     public void committed(Commit chunk) {
         whileOpen(() -> sink.committed(chunk));
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return sink.hasRoom();
     }
 
     @Override

@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public interface RunListener {
     void committed(Commit chunk);
 
+    /** While it has none, the rest of a long commit waits in the worker. */
+    default boolean hasRoom() {
+        return true;
+    }
+
     /** The worker has finished with this many bytes of entries. */
     void credited(long bytes);
 

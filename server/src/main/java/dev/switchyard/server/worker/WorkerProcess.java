@@ -3,6 +3,7 @@ package dev.switchyard.server.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.CommitCheck;
 import dev.switchyard.core.worker.Task;
@@ -28,11 +29,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One child JVM that runs one build. Any thread may call it, and none is ever blocked by the child. */
 public final class WorkerProcess implements AutoCloseable {
     /** A process that a signal ended has this status plus the signal's number. */
+    private static final long ROOM_LOOK_NS = 2_000_000;
+
     private static final int SIGNALLED = 128;
 
     private record Run(int partition, RunListener listener, CommitCheck check) {}
@@ -211,7 +215,15 @@ public final class WorkerProcess implements AutoCloseable {
 
     private void commit(Message message, Run run) {
         try {
-            run.listener.committed(run.check.next(message.body()));
+            Commit chunk = run.check.next(message.body());
+            run.listener.committed(chunk);
+            while (!chunk.last()
+                    && !run.listener.hasRoom()
+                    && runs.containsKey(message.attempt())
+                    && process.isAlive()) {
+                silentLooks.set(0);
+                LockSupport.parkNanos(ROOM_LOOK_NS);
+            }
         } catch (MalformedException e) {
             fail(message.attempt(), "its commit for partition " + run.partition + " was refused: " + e.getMessage());
         }

@@ -3,7 +3,9 @@ package dev.switchyard.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.backup.BackupFormat;
+import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.End;
+import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
@@ -18,6 +20,7 @@ import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Amount;
@@ -34,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +87,51 @@ class RestoreTest {
         assertThat(fresh.state.reads().changes(0, 10))
                 .hasSize(2)
                 .isEqualTo(old.state.reads().changes(0, 10));
+    }
+
+    @Test
+    void aWindowInPartsIsRestoredWholeAndAMissingPartIsRefused() throws IOException {
+        Ledger old = withSealedHour();
+        byte[] whole = old.backup();
+        int preamble = BackupFormat.preamble().length();
+        Encoder inParts = new Encoder().putRaw(BackupFormat.preamble());
+        Encoder lacking = new Encoder().putRaw(BackupFormat.preamble());
+        for (BackupRecord record : BackupFormat.readFrames(new Bytes(whole, preamble, whole.length - preamble))) {
+            List<? extends BackupRecord> parts =
+                    record instanceof Sealed sealed ? oneBlockEach(sealed) : List.of(record);
+            for (int i = 0; i < parts.size(); i++) {
+                inParts.putRaw(BackupFormat.frame(parts.get(i)));
+                lacking.putRaw(i == 3 ? Bytes.EMPTY : BackupFormat.frame(parts.get(i)));
+            }
+        }
+        assertThat(new Ledger(SETTINGS, true, "v1", HOUR_S + 7200)
+                        .restore(lacking.bytes().copy(), false)
+                        .refusal())
+                .contains("lacks a part");
+
+        Ledger fresh = new Ledger(SETTINGS, true, "v1", HOUR_S + 7200);
+        byte[] backup = inParts.bytes().copy();
+        for (int offset = 0; offset < backup.length; offset += 100) {
+            fresh.offer("a", backup, offset, Math.min(backup.length, offset + 100), false);
+            fresh.restart();
+        }
+        assertThat(fresh.read(HOUR).totals())
+                .hasSize(20)
+                .isEqualTo(old.read(HOUR).totals());
+        assertThat(fresh.state
+                        .reads()
+                        .window(HOUR, "tenant-7")
+                        .view(Epoch.first("v1"))
+                        .totals())
+                .singleElement()
+                .isIn(old.read(HOUR).totals());
+    }
+
+    private static List<Sealed> oneBlockEach(Sealed sealed) {
+        List<Bytes> blocks = sealed.blocks();
+        return IntStream.range(0, blocks.size())
+                .mapToObj(i -> new Sealed(sealed.header(), blocks.subList(i, i + 1), i, i == blocks.size() - 1))
+                .toList();
     }
 
     @Test
