@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes where the newest configuration that it knows has its replicas
  * @param waitingFor the nodes whose reports the rejoin gate still needs; empty once the gate is open
  * @param current whether it is past the gate, has a leader, may vote, and has applied nearly all that is committed
- * @param loading whether all that is so, except that it still reads its stored files, and so is not yet {@code current}
+ * @param loading whether it holds the log and votes, but still applies entries or reads its stored files
  */
 public record ReplicaStatus(
         GroupId group,

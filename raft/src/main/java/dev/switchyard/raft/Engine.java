@@ -225,7 +225,8 @@ final class Engine implements AutoCloseable {
                 division.getInfo().getLastAppliedIndex(),
                 !loading.isPrepared(),
                 replica.host().loaders().isBusy(),
-                inbound.isHeir());
+                inbound.isHeir(),
+                inbound.hasGivenUpLeader());
     }
 
     /** Null unless the log has that entry, or the snapshot ends with it. It reads no file. */

@@ -3,16 +3,19 @@ package dev.switchyard.raft;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * What all the replicas of a host share.
  *
  * @param workers for all that may block; it drops tasks once the host is closed
+ * @param timer for what must not block
  */
 record HostContext(
         RatisHost.Config config,
         Peers peers,
         Executor workers,
+        ScheduledExecutorService timer,
         ReplicaHost.Machines machines,
         BulkLimits bulk,
         Loaders loaders) {

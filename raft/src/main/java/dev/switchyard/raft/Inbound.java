@@ -27,6 +27,7 @@ final class Inbound {
     private volatile long heardNs = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
     private volatile long leaderCommit = RaftLog.INVALID_LOG_INDEX;
     private volatile boolean heir;
+    private volatile long givenUpAtNs;
 
     Inbound(Engine engine) {
         this.engine = engine;
@@ -117,6 +118,14 @@ final class Inbound {
     /** Whether the calling thread is handing a request to Ratis. */
     boolean isAppending() {
         return appending.isHeldByCurrentThread();
+    }
+
+    void giveUpLeader() {
+        givenUpAtNs = heardNs;
+    }
+
+    boolean hasGivenUpLeader() {
+        return givenUpAtNs == heardNs;
     }
 
     boolean hearsLeader() {

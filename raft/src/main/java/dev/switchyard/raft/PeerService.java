@@ -24,6 +24,7 @@ record PeerService(HostContext context, RatisHost host) {
 
     void registerWith(RpcRegistry port) {
         port.register(Peers.APPEND, body -> append(Wire.decodeAppend(body)).thenApply(Wire::encode));
+        port.register(Peers.HOLD, body -> Lifelines.serve(context));
         port.register(Peers.VOTE, body -> {
             var request = Wire.decode(RequestVoteRequestProto.parser(), body);
             return inbound(request.getServerRequest()).vote(request).thenApply(Wire::encode);

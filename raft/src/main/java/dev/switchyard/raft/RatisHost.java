@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class RatisHost implements ReplicaHost {
     private static final Logger LOG = LoggerFactory.getLogger(RatisHost.class);
     private static final int CLOSE_TIMEOUT_S = 20;
+    private static final int NOTABLE_PAUSE_MS = 400;
     private static final long CHECKED_BYTES_PER_S = 16 << 20;
 
     /**
@@ -63,7 +64,10 @@ public final class RatisHost implements ReplicaHost {
     private final Map<GroupId, Replica> handles = new ConcurrentHashMap<>();
     private final Map<GroupId, Report> tombstones = new ConcurrentHashMap<>();
     private final Rejoiner rejoiner;
+    private final Lifelines lifelines;
+    private long tickedNs = System.nanoTime();
     private volatile boolean started;
+    private volatile boolean catchingUp = true;
     private boolean closed;
 
     /**
@@ -78,8 +82,9 @@ public final class RatisHost implements ReplicaHost {
             Function<String, @Nullable String> addresses,
             Machines machines) {
         context = new HostContext(
-                config, new Peers(rpc, addresses), this::execute, machines, new BulkLimits(), new Loaders());
+                config, new Peers(rpc, addresses), this::execute, ticker, machines, new BulkLimits(), new Loaders());
         rejoiner = new Rejoiner(context, this);
+        lifelines = new Lifelines(context, replicas.values());
         new PeerService(context, this).registerWith(peerPort);
     }
 
@@ -101,6 +106,7 @@ public final class RatisHost implements ReplicaHost {
             }
         }
         started = true;
+        tickedNs = System.nanoTime();
         ticker.scheduleWithFixedDelay(this::tick, 0, RatisSettings.TICK_MS, TimeUnit.MILLISECONDS);
         scrubber.scheduleWithFixedDelay(this::scrub, 1, 1, TimeUnit.SECONDS);
     }
@@ -134,6 +140,11 @@ public final class RatisHost implements ReplicaHost {
     }
 
     private void tick() {
+        long pausedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - tickedNs) - RatisSettings.TICK_MS;
+        tickedNs = System.nanoTime();
+        if (pausedMs > NOTABLE_PAUSE_MS) {
+            LOG.warn("This node did not run for {} ms: a collection, a busy machine or a suspension", pausedMs);
+        }
         for (RatisReplica replica : replicas.values()) {
             try {
                 replica.tick();
@@ -142,7 +153,14 @@ public final class RatisHost implements ReplicaHost {
             }
         }
         rejoiner.tick();
-        context.loaders().tick(replicas.values().stream().anyMatch(RatisReplica::isCatchingUp));
+        lifelines.tick();
+        catchingUp = replicas.values().stream().anyMatch(RatisReplica::isCatchingUp);
+        context.loaders().tick(catchingUp);
+    }
+
+    /** Whether some replica is behind its leader, or has only just begun to look for one. */
+    public boolean isCatchingUp() {
+        return catchingUp;
     }
 
     @Override

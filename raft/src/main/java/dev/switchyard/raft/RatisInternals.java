@@ -11,7 +11,6 @@ import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
-import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * a member, every replica fails to open.
  */
 final class RatisInternals {
-    private final RaftServer.Division division;
-    private final Method changeToCandidate;
     private final EntryCache entries;
 
     /**
@@ -28,7 +25,6 @@ final class RatisInternals {
      * @param inline whether the calling thread should finish an append itself, and spare the server's own a wake-up
      */
     RatisInternals(RaftServer server, RaftServer.Division division, AwaitForSignal applier, BooleanSupplier inline) {
-        this.division = division;
         try {
             // It only makes a leader step down after a pause, which Watch does too.
             ((JvmPauseMonitor) read(server, "pauseMonitor")).stop();
@@ -36,21 +32,9 @@ final class RatisInternals {
             field(updater, "awaitForSignal").set(updater, applier);
             Field pool = field(division, "serverExecutor");
             pool.set(division, new Shortcut((ExecutorService) pool.get(division), inline));
-            changeToCandidate = method(division.getClass(), "changeToCandidate", boolean.class);
             entries = new EntryCache(division);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("This is not the release of Ratis that Switchyard was built for", e);
-        }
-    }
-
-    /** Does what a follower's own timer would, pre-vote included, if the condition still holds under Ratis's lock. */
-    void standIf(BooleanSupplier condition) {
-        synchronized (division) {
-            boolean following = division.getInfo().isFollower()
-                    && division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING;
-            if (following && condition.getAsBoolean()) {
-                call(changeToCandidate, division, false);
-            }
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -192,6 +193,19 @@ final class RatisReplica {
             throw new IOException(group() + " has closed");
         }
         step.run();
+    }
+
+    /** Null unless it follows a leader. */
+    @Nullable
+    String followedNode() {
+        Engine running = watch == null ? null : engine;
+        DivisionInfo info = running == null ? null : running.division().getInfo();
+        RaftPeerId leader = info == null || !info.isFollower() ? null : info.getLeaderId();
+        return leader == null ? null : ReplicaId.of(leader).node();
+    }
+
+    void giveUpLeader() {
+        Optional.ofNullable(watch).ifPresent(Watch::giveUpLeader);
     }
 
     boolean isCatchingUp() {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param settledIndex that configuration's index if it is known to be committed and is not a change; otherwise -1
  * @param unprepared whether its machine cannot lead yet
  * @param busy whether its node is loading any replica
- * @param heir whether control wants it to lead next. The last four only choose between leaders that are safe.
+ * @param heir whether control wants it to lead next
+ * @param leaderLost whether it has given its leader up. The last five only choose between leaders that are safe.
  */
 record Report(
         @Nullable ReplicaId replica,
@@ -24,9 +25,10 @@ record Report(
         long appliedIndex,
         boolean unprepared,
         boolean busy,
-        boolean heir) {
+        boolean heir,
+        boolean leaderLost) {
     Report(@Nullable ReplicaId replica, long term, Position last, List<ReplicaId> members, long settledIndex) {
-        this(replica, term, last, members, settledIndex, 0, false, false, false);
+        this(replica, term, last, members, settledIndex, 0, false, false, false, false);
     }
 
     static Optional<Report> newest(List<Report> reports) {

@@ -16,9 +16,13 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running replica's periodic duties. The host's ticker calls it, so it never blocks. */
 final class Watch {
+    private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
+
     /** A replica is current if it has applied what was committed this many ticks ago. */
     private static final int LAG_TICKS = 5;
 
@@ -35,6 +39,7 @@ final class Watch {
     private final Engine engine;
     private final RatisReplica replica;
     private final Succession succession;
+    private final Takeover takeover;
     private final Deque<Long> recentCommits = new ArrayDeque<>();
     private final Deque<Long> recentlyHeld = new ArrayDeque<>();
     private final AtomicBoolean asking = new AtomicBoolean();
@@ -42,6 +47,8 @@ final class Watch {
     private volatile List<String> newestNodes = List.of();
     private volatile boolean inStep;
 
+    private volatile boolean holdsLog;
+    private String logged = "";
     private int ticksInDoubt;
     private long ticks;
     private long heardNs;
@@ -52,6 +59,7 @@ final class Watch {
         this.engine = engine;
         replica = engine.replica();
         succession = new Succession(engine);
+        takeover = new Takeover(engine);
     }
 
     void tick() {
@@ -78,6 +86,10 @@ final class Watch {
                 && engine.isMember()
                 && (leader || engine.inbound().hearsLeader());
         inStep = inTouch && keepsUp(leader);
+        holdsLog = inTouch
+                && !recentCommits.isEmpty()
+                && engine.division().getRaftLog().getFlushIndex() >= recentCommits.getFirst();
+        logChanges();
         if (leader && !recentCommits.isEmpty()) {
             engine.laggards().look(engine.appenders(), recentCommits.getFirst());
         }
@@ -113,7 +125,7 @@ final class Watch {
                 ReplicaId.nodesOf(engine.members()),
                 replica.gate().waitingFor(),
                 inStep && loaded,
-                inStep && !loaded);
+                holdsLog && !(inStep && loaded));
     }
 
     private boolean keepsUp(boolean leader) {
@@ -141,18 +153,28 @@ final class Watch {
         engine.internals().entries().forgetThrough(Math.min(applied, Math.max(sent, settled)));
     }
 
-    /** Ratis looks at its timer only once in each timeout, and so takes up to two of them. */
     private void standIfLeaderIsSilent() {
         long lastHeardNs = engine.inbound().heardNs();
         silentTicks = lastHeardNs == heardNs ? silentTicks + 1 : 0;
         heardNs = lastHeardNs;
-        if (silentTicks == SILENT_TICKS_TO_STAND && replica.gate().isCaughtUp() && engine.isMember()) {
-            // A replica that has voted since then, or has stepped down, knows no leader.
-            replica.host()
-                    .workers()
-                    .execute(() -> engine.internals()
-                            .standIf(() -> engine.inbound().heardNs() == lastHeardNs
-                                    && engine.division().getInfo().getLeaderId() != null));
+        if (silentTicks == SILENT_TICKS_TO_STAND) {
+            giveUpLeader();
+        }
+    }
+
+    void giveUpLeader() {
+        takeover.giveUpLeader();
+    }
+
+    private void logChanges() {
+        ReplicaStatus now = status();
+        String state = now.current() ? "current" : now.loading() ? "voting, and loading" : "behind";
+        String line = now.leader() == null
+                ? "has no leader"
+                : "is led by " + now.leader() + " in term " + now.term() + "; this replica is " + state;
+        if (!line.equals(logged)) {
+            logged = line;
+            LOG.info("{} {}", replica.group(), line);
         }
     }
 

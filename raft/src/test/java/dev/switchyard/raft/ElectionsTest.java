@@ -49,7 +49,16 @@ class ElectionsTest {
 
         Report on(String node, Position last) {
             return new Report(
-                    new ReplicaId(node, 0), last.term(), last, List.of(), 0, last.index(), unprepared, busy, heir);
+                    new ReplicaId(node, 0),
+                    last.term(),
+                    last,
+                    List.of(),
+                    0,
+                    last.index(),
+                    unprepared,
+                    busy,
+                    heir,
+                    true);
         }
     }
 
@@ -89,6 +98,30 @@ class ElectionsTest {
             assertThat(groupsWhereFirst(Follower.READY.on("a", other), Follower.LOADING.on("b")))
                     .isEmpty();
         }
+    }
+
+    @Test
+    void afterALeaderIsLostExactlyOneFollowerStandsAndOnlyIfBothHaveLostIt() {
+        for (GroupId group : GROUPS) {
+            Report a = ofThree("a", LAST, true);
+            Report b = ofThree("b", LAST, true);
+            assertThat(Takeover.shouldStand(group, a, List.of(b)))
+                    .isNotEqualTo(Takeover.shouldStand(group, b, List.of(a)));
+            assertThat(Takeover.shouldStand(group, a, List.of(ofThree("b", new Position(3, 69), true))))
+                    .isTrue();
+            assertThat(Takeover.shouldStand(group, a, List.of(ofThree("b", new Position(3, 71), true))))
+                    .isFalse();
+            assertThat(Takeover.shouldStand(group, a, List.of(ofThree("b", new Position(3, 69), false))))
+                    .isFalse();
+            assertThat(Takeover.shouldStand(group, a, List.of())).isFalse();
+        }
+    }
+
+    private static Report ofThree(String node, Position last, boolean leaderLost) {
+        List<ReplicaId> members =
+                Hosts.ABC.stream().map(name -> new ReplicaId(name, 0)).toList();
+        return new Report(
+                new ReplicaId(node, 0), last.term(), last, members, 0, last.index(), false, false, false, leaderLost);
     }
 
     @Test
