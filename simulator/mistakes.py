@@ -170,6 +170,27 @@ MISTAKES = {
     "a distinct row counts a member each time it comes": [
         ("RowFolder", "Long.signum(row.count() - row.withoutValue())", "row.count() - row.withoutValue()"),
     ],
+    "a guarded window seals without waiting for the base": [
+        ("Progress", "|| lane.getKey().role() == Lane.Role.CLEARANCE", ""),
+    ],
+    "the guard compares no late events": [
+        ("GuardedWindows", "if (terms == null || !guards.containsKey(terms.number())) {",
+         "if (terms == null || !guards.containsKey(terms.number()) || commit.fromS() >= settings.closesAtS(window)) {"),
+    ],
+    "the guard compares only the smallest windows": [
+        ("GuardedWindows", "if (terms == null || !guards.containsKey(terms.number())) {",
+         "if (terms == null || !guards.containsKey(terms.number()) || window.sizeS() != settings.smallestS()) {"),
+    ],
+    "a recompute changes rows that readers have seen, under the same version": [
+        ("WindowBook", "} else if (closed) {", "} else if (closed && shownAtS < 0) {"),
+    ],
+    "windows seal while they are recomputed": [
+        ("Progress", "return held == null ? sealedS(owner) >= sealsAtS : Sealing.covers(held, window, routing, settings);",
+         "return held != null || sealedS(owner) >= sealsAtS;"),
+    ],
+    "a recompute drops what the owner has added since": [
+        ("Replacements", "rows.takeAll(later);", "later.discard();"),
+    ],
     "a version retires by log time alone": [
         ("Tenure", "if (ledger == null ||", "if (endsAtS > 0) { return null; } if (ledger == null ||"),
     ],

@@ -5,6 +5,7 @@ import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.Plan;
 import dev.switchyard.core.control.Ramp;
 import dev.switchyard.core.control.Status;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.check.Decisions;
 import dev.switchyard.simulator.world.World;
@@ -21,11 +22,20 @@ final class Operator {
             Map.of("free", "calls", "gauges", "on"),
             Map.of("scale", "7", "fails_on", Traffic.RARE_METER));
 
+    /** Right on nearly all events, so that they often pass the shadow phase. */
+    private static final List<Map<String, String>> SUBTLE_JOBS = List.of(
+            Map.of("surcharge_on", Traffic.RARE_ID),
+            Map.of("surcharge_on", Traffic.LATE_ID),
+            Map.of("surcharge_on", Traffic.LATE_ID, "fee", "0.25", "gauges", "on"));
+
+    private static final List<String> ADDED_METERS = List.of("fees", "gauge");
+
     private final World world;
     private final Client client;
     private final Decisions decisions;
     private final long smallestS;
     private final boolean likesPlans;
+    private final boolean likesGuards;
     private int deployed = 1;
 
     Operator(World world, Settings settings, Client client, Decisions decisions) {
@@ -34,6 +44,7 @@ final class Operator {
         this.decisions = decisions;
         smallestS = settings.smallestS();
         likesPlans = world.chance(0.5);
+        likesGuards = world.chance(0.35);
     }
 
     void start(BooleanSupplier wanted) {
@@ -56,6 +67,12 @@ final class Operator {
         Plan plan = config.livePlan();
         if (plan != null && world.chance(0.9)) {
             return plan.pausedAtS() != 0 ? new Command.Resume() : new Command.Retire(version);
+        }
+        if (likesGuards && plan == null && world.chance(0.7)) {
+            return guardedPlan(config);
+        }
+        if (world.chance(0.15)) {
+            return repair(version, config);
         }
         if (likesPlans && world.chance(0.6)) {
             return Command.RampStart.of(
@@ -80,7 +97,37 @@ final class Operator {
     }
 
     private Command deploy() {
-        return new Command.Deploy("v" + ++deployed, null, world.oneOf(JOBS));
+        return new Command.Deploy("v" + ++deployed, null, world.oneOf(likesGuards ? SUBTLE_JOBS : JOBS));
+    }
+
+    /** For the newest version, or first deploys one if that has been repaired. */
+    private Command guardedPlan(Config config) {
+        Build newest = config.builds().get("v" + deployed);
+        if (newest != null && !newest.settings().containsKey("surcharge_on")) {
+            return deploy();
+        }
+        return new Command.RampStart(
+                "v" + deployed,
+                List.of(60.0, 100.0),
+                smallestS * world.between(1, 6),
+                Command.By.BUCKETS,
+                false,
+                0,
+                ADDED_METERS,
+                List.of(),
+                List.of());
+    }
+
+    private Command repair(String version, Config config) {
+        Ramp ramp = config.ramp();
+        return switch (world.between(0, 7)) {
+            case 0 -> new Command.Waive(ramp == null ? version : ramp.candidate());
+            case 1, 2 -> new Command.Rollback(true);
+            case 3 -> new Command.Patch(version, null, Map.of(), config.base(), true);
+            case 4 -> new Command.Patch(version, null, Map.of("fails_on", ""), null, true);
+            default ->
+                new Command.Patch(version, null, Map.of("scale", String.valueOf(world.between(2, 9))), null, true);
+        };
     }
 
     /** Pauses or rolls back at about the moment that the plan's next step is proposed. */

@@ -11,7 +11,9 @@ import dev.switchyard.simulator.node.ControlReplica;
 import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.world.World;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -22,6 +24,7 @@ final class Recovery {
     private final Simulation simulation;
     private final World world;
     private final Referee referee;
+    private final Set<String> patched = new HashSet<>();
 
     Recovery(Simulation simulation) {
         this.simulation = simulation;
@@ -36,14 +39,10 @@ final class Recovery {
                 "builds to load",
                 () -> versions()
                         .allMatch(version -> version.trial() == null && version.stage() != JobVersion.Stage.LOADING));
-        versions()
-                .filter(version -> version.stage() == JobVersion.Stage.DEPLOYED
-                        && version.build().settings().containsKey("fails_on"))
-                .forEach(version -> patch(version.name()));
-        await(
-                "windows to seal",
-                () -> referee.events.windows().stream()
-                        .allMatch(referee.ledger().reads()::isSealed));
+        await("windows to seal", () -> {
+            patchFailingVersions();
+            return referee.events.windows().stream().allMatch(referee.ledger().reads()::isSealed);
+        });
 
         replicasAgree();
     }
@@ -52,10 +51,22 @@ final class Recovery {
         return referee.decisions.state().config().versions().stream();
     }
 
+    /** The guard may yet give a candidate the code of a base that fails. */
+    private void patchFailingVersions() {
+        versions()
+                .filter(version -> version.stage() == JobVersion.Stage.DEPLOYED
+                        && version.build().settings().containsKey("fails_on"))
+                .filter(version -> patched.add(version.build().id()))
+                .forEach(version -> patch(version.name()));
+    }
+
     private void patch(String version) {
         simulation.client.command(
                 new Command.Patch(version, null, Map.of("fails_on", ""), null),
-                outcome -> Violation.unless(outcome.succeeded(), "a healthy cluster refused a patch: %s", outcome));
+                outcome -> Violation.unless(
+                        outcome.succeeded() || outcome.message().contains("replaced this build"),
+                        "a healthy cluster refused a patch: %s",
+                        outcome));
     }
 
     /** Each replica came by its own path of crashes and snapshots. */

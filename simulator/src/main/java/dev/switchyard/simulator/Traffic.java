@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Random events and reads. Both crowd the boundaries, where mistakes show. */
 final class Traffic {
     static final String RARE_METER = "exports";
+    /** How the ids of a few events start. */
+    static final String RARE_ID = "rare-";
+    /** How the ids start of events that are sent after their smallest window has closed. */
+    static final String LATE_ID = "late-";
 
     private static final List<String> METERS = List.of("calls", "bytes");
     private static final long SECOND = EventFormat.NANOS_PER_SECOND;
@@ -30,7 +34,7 @@ final class Traffic {
         this.world = world;
         this.settings = settings;
         this.client = client;
-        tenants = settings.partitions() * world.oneOf(List.of(1, 4, 12));
+        tenants = settings.logs() * world.oneOf(List.of(1, 4, 12));
     }
 
     void start(BooleanSupplier wanted) {
@@ -40,7 +44,7 @@ final class Traffic {
 
     private void send() {
         List<Usage> batch = Stream.generate(this::next)
-                .limit(world.between(1, 4 + settings.partitions()))
+                .limit(world.between(1, 4 + settings.logs()))
                 .toList();
         client.send(batch, (event, verdict) -> {});
     }
@@ -57,8 +61,12 @@ final class Traffic {
                 : "e" + sent.size() / 4;
         String meter = world.chance(0.03) ? RARE_METER : world.oneOf(METERS);
         String tenant = world.chance(0.005) ? "" : tenant();
-        Usage event =
-                new Usage(new Usage.Identity(tenant, meter, "edge-" + world.between(1, 2), id), timeNanos(), value());
+        long timeNanos = timeNanos();
+        boolean late =
+                settings.closesAtS(Window.containing(settings.smallestS(), timeNanos / SECOND)) < world.realMs() / 1000;
+        String mark = late ? LATE_ID : world.chance(0.015) ? RARE_ID : "";
+        Usage event = new Usage(
+                new Usage.Identity(tenant, meter, "edge-" + world.between(1, 2), mark + id), timeNanos, value());
         sent.add(event);
         return event;
     }

@@ -143,7 +143,8 @@ final class RecomputeRules {
             return new Scope(known.firstUnsealedS(version, sealedS, any -> true).isPresent(), null, null);
         }
         long afterS = state.timeline.tickBeforeS(firstS.getAsLong());
-        long trimmedS = state.timeline.tickBeforeS(state.logKeptAfterS() + 1);
+        long keptS = state.logKeptAfterS();
+        long trimmedS = state.timeline.tickBeforeS(keptS + 1) == 0 ? 0 : state.timeline.tickFromS(keptS);
         if (afterS >= trimmedS) {
             return new Scope(true, afterS, null);
         }

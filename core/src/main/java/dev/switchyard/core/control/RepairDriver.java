@@ -68,7 +68,7 @@ final class RepairDriver {
                         state.config.revision(),
                         terms,
                         Guard.describe(breach.comparison(), terms.candidate(), terms.base()),
-                        ledger.sealing().sealedS()));
+                        ledger.sealing().sealedOf(terms.candidate())));
     }
 
     /** Any recompute leads to a fresh comparison, so only a difference found after the last one counts. */

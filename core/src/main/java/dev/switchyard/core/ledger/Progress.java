@@ -188,7 +188,7 @@ final class Progress {
 
     /** None of the version's windows seals from now on. */
     void hold(String version) {
-        holds.putIfAbsent(version, sealedS());
+        holds.put(version, Sealing.sealedOf(version, sealedS(), holds));
     }
 
     void release(String version) {

@@ -8,6 +8,7 @@ import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What keeps complete windows from sealing.
@@ -30,6 +31,18 @@ public record Sealing(
         List<Breach> all = new ArrayList<>(breaches);
         all.add(Json.decode(finding, Breach.class));
         return new Sealing(sealedS, holds, all, comparisons);
+    }
+
+    /** As {@link #sealedS}, and exact for one version's windows, which a partner's hold may keep from sealing too. */
+    public Map<String, Long> sealedOf(String version) {
+        return sealedOf(version, sealedS, holds);
+    }
+
+    /** A window has at most two owners. */
+    static Map<String, Long> sealedOf(String version, Map<String, Long> sealedS, Map<String, Map<String, Long>> holds) {
+        Map<String, Long> own = new TreeMap<>(sealedS);
+        holds.forEach((partner, heldS) -> own.merge(partner, heldS.getOrDefault(version, 0L), Math::min));
+        return holds.getOrDefault(version, own);
     }
 
     /** Whether all of the window's owners let it seal. */

@@ -32,6 +32,15 @@ public record Timeline(List<Run> runs, Routing routing) {
                 .orElse(0);
     }
 
+    /** The first tick at or after that time, or the last of all. */
+    public long tickFromS(long timeS) {
+        return runs.stream()
+                .filter(run -> run.lastS() >= timeS)
+                .mapToLong(run -> Math.max(run.firstS(), timeS))
+                .min()
+                .orElse(timeS());
+    }
+
     /** A tick that does not advance log time is void. */
     public Timeline withTick(long tickS) {
         if (tickS <= timeS()) {

@@ -6,13 +6,15 @@ import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** What control has committed, with the contract's rule of ownership worked out from the order of its log alone. */
 public final class Decisions {
     private record Decided(Epoch epoch, long atS) {}
+
+    final Builds builds = new Builds();
 
     private final ControlState state;
     private final List<Decided> epochs = new ArrayList<>();
@@ -21,6 +23,7 @@ public final class Decisions {
     Decisions(Charter charter) {
         state = ControlState.founding(charter);
         epochs.add(new Decided(state.timeline().routing().newest(), Long.MIN_VALUE));
+        builds.saw(state.config().versions());
     }
 
     void read(Change change) {
@@ -29,7 +32,13 @@ public final class Decisions {
             timeS = Math.max(timeS, tick.timeS());
         }
         List<Epoch> all = state.timeline().routing().epochs();
-        all.subList(epochs.size(), all.size()).forEach(epoch -> epochs.add(new Decided(epoch, timeS)));
+        builds.saw(state.config().versions());
+        for (Epoch epoch : all.subList(epochs.size(), all.size())) {
+            epochs.add(new Decided(epoch, timeS));
+            if (epoch.order() != null) {
+                builds.ordered(change, epoch.number(), epoch.order());
+            }
+        }
     }
 
     /** Control as of the last committed entry, which no real node can be sure to have. */
@@ -58,13 +67,18 @@ public final class Decisions {
                 .findAny();
     }
 
-    /** Simulated patches change only whether a job fails, so a version computes the same all its life. */
-    Map<String, String> settingsOf(String version) {
-        return state.config().versions().stream()
-                .filter(each -> each.name().equals(version))
-                .findAny()
-                .orElseThrow()
-                .build()
-                .settings();
+    /** Whether any of these versions has had a guard or a recompute. */
+    boolean mayHold(Collection<String> versions) {
+        return epochs.stream()
+                .map(Decided::epoch)
+                .anyMatch(epoch -> (epoch.guard() != null
+                                && versions.contains(epoch.guard().candidate()))
+                        || (epoch.order() != null
+                                && versions.contains(epoch.order().version())));
+    }
+
+    /** Whether all rows of these versions have been computed alike so far. */
+    boolean billAsEver(Collection<String> versions) {
+        return versions.stream().allMatch(version -> builds.lifelong(version) != null);
     }
 }

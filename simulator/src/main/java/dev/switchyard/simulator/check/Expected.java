@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Works out totals from accepted events, with none of the system's arithmetic. */
@@ -76,9 +77,19 @@ final class Expected {
 
     /** The window's rows if each bucket is computed by the version that the map names for it, if any. */
     Map<Series, Sum> rows(Window window, long asOfS, Map<String, BucketSet> versions) {
+        return rows(window, asOfS, versions, decisions.builds::lifelong);
+    }
+
+    /** The same with given settings. It leaves out the buckets of versions that have none. */
+    Map<Series, Sum> rows(
+            Window window,
+            long asOfS,
+            Map<String, BucketSet> versions,
+            Function<String, @Nullable Map<String, String>> settingsOf) {
+        Map<BucketSet, Map<String, String>> jobs = jobs(versions, settingsOf);
         Map<Series, Sum> rows = new HashMap<>();
         for (AcceptedEvents.Acceptance accepted : events.in(window, asOfS)) {
-            additions(accepted.event(), versions)
+            additions(accepted.event(), jobs)
                     .forEach((series, sum) ->
                             rows.merge(series, sum, (one, other) -> one.plus(other, series.aggregate)));
         }
@@ -97,7 +108,7 @@ final class Expected {
 
     /** In how many ticks after the window closed an event that adds something was logged. */
     long amendments(Window window, long closesAtS, long asOfS) {
-        Map<String, BucketSet> owners = decisions.epochOf(window).owners();
+        var owners = jobs(decisions.epochOf(window).owners(), decisions.builds::lifelong);
         return events.in(window, asOfS).stream()
                 .filter(accepted -> accepted.loggedAtS() >= closesAtS
                         && !additions(accepted.event(), owners).isEmpty())
@@ -106,11 +117,23 @@ final class Expected {
                 .count();
     }
 
-    private Map<Series, Sum> additions(Usage event, Map<String, BucketSet> versions) {
+    private static Map<BucketSet, Map<String, String>> jobs(
+            Map<String, BucketSet> versions, Function<String, @Nullable Map<String, String>> settingsOf) {
+        Map<BucketSet, Map<String, String>> jobs = new HashMap<>();
+        versions.forEach((version, buckets) -> {
+            Map<String, String> settings = settingsOf.apply(version);
+            if (settings != null) {
+                jobs.put(buckets, settings);
+            }
+        });
+        return jobs;
+    }
+
+    private static Map<Series, Sum> additions(Usage event, Map<BucketSet, Map<String, String>> jobs) {
         int bucket = Partitioner.bucket(event.identity().tenant());
-        for (Map.Entry<String, BucketSet> version : versions.entrySet()) {
-            if (version.getValue().contains(bucket)) {
-                return bill(event, decisions.settingsOf(version.getKey()));
+        for (Map.Entry<BucketSet, Map<String, String>> job : jobs.entrySet()) {
+            if (job.getKey().contains(bucket)) {
+                return bill(event, job.getValue());
             }
         }
         return Map.of();
@@ -124,6 +147,12 @@ final class Expected {
         BigDecimal scaled = event.valueOrZero().multiply(new BigDecimal(settings.getOrDefault("scale", "1")));
         Map<Series, Sum> added = new HashMap<>();
         added.put(new Series(name.tenant(), name.meter()), new Sum(1, event.value() == null ? 1 : 0, scaled, 0));
+        String mark = settings.get("surcharge_on");
+        if (mark != null && name.id().startsWith(mark)) {
+            added.put(
+                    new Series(name.tenant(), name.meter()),
+                    new Sum(2, event.value() == null ? 1 : 0, scaled.add(BigDecimal.TEN), 0));
+        }
         String fee = settings.get("fee");
         if (fee != null) {
             added.put(new Series(name.tenant(), "fees"), Sum.one(new BigDecimal(fee), 0));

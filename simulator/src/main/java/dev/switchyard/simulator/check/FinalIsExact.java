@@ -2,10 +2,12 @@ package dev.switchyard.simulator.check;
 
 import dev.switchyard.core.ledger.Total;
 import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Promises 1, 2 and 5: a final reply counts exactly the events logged before its {@code as_of}, as their owners compute them. */
@@ -28,14 +30,27 @@ final class FinalIsExact {
         Violation.unless(asOfS >= window.endS() + settings.graceS(), "final before it closed: %s", header);
         Violation.unless(asOfS <= events.slowestS(), "final while a partition is at %d: %s", events.slowestS(), header);
         long sealsAtS = window.endS() + Math.max(settings.latenessS(), settings.graceS());
-        Violation.unless(header.sealed() ? asOfS == sealsAtS : asOfS < sealsAtS, "seals at %d: %s", sealsAtS, header);
+        Violation.unless(header.sealed() ? asOfS == sealsAtS : asOfS <= sealsAtS, "seals at %d: %s", sealsAtS, header);
 
-        Map<Expected.Series, Expected.Sum> right = Expected.shown(
-                expected.rows(window, asOfS, decisions.epochOf(window).owners()));
+        Epoch epoch = decisions.epochOf(window);
+        Violation.unless(
+                header.sealed()
+                        || asOfS < sealsAtS
+                        || decisions.mayHold(epoch.owners().keySet()),
+                "nothing keeps it from sealing: %s",
+                header);
+        Function<String, @Nullable Map<String, String>> settingsOf = owner -> decisions.builds.of(owner, header, epoch);
+        Map<Expected.Series, Expected.Sum> right =
+                Expected.shown(expected.rows(window, asOfS, epoch.owners(), settingsOf));
         right.keySet().removeIf(series -> tenant != null && !series.tenant().equals(tenant));
         for (Total total : totals) {
             Expected.Sum sum = right.remove(Expected.Series.of(total.row()));
-            Violation.unless(Expected.Sum.of(total.row()).equals(sum), "%s should be %s in %s", total, sum, header);
+            Violation.unless(
+                    Expected.Sum.of(total.row()).equals(sum) || settingsOf.apply(total.owner()) == null,
+                    "%s should be %s in %s",
+                    total,
+                    sum,
+                    header);
         }
         Violation.unless(right.isEmpty(), "%s are missing from %s", right, header);
     }

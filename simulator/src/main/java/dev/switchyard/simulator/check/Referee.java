@@ -6,12 +6,14 @@ import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.ledger.AsOf;
+import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowRows;
 import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,8 @@ public final class Referee {
     private final OwnersAreFixed owners;
     private final CommandsHold commands;
     private final ShadowsAreFair shadows;
+    private final BadRowsNeverSeal guarded;
+    private final OneVersionOneAnswer answers = new OneVersionOneAnswer();
     private long position;
     private long digest;
 
@@ -60,7 +65,8 @@ public final class Referee {
         Expected expected = new Expected(events, decisions);
         countOnce = new EventsCountOnce(settings, events);
         exact = new FinalIsExact(settings, events, decisions);
-        versions = new VersionsOnlyRise(settings, expected);
+        versions = new VersionsOnlyRise(settings, decisions, expected);
+        guarded = new BadRowsNeverSeal(decisions, expected);
         owners = new OwnersAreFixed(decisions);
         commands = new CommandsHold(decisions, events, ledger);
         shadows = new ShadowsAreFair(decisions, expected);
@@ -88,8 +94,23 @@ public final class Referee {
         } else if (group.equals(GroupId.CONTROL)) {
             decided(Change.read(new Decoder(entry)));
         } else {
+            noteHolds(group, entry);
             ledger(group).apply(entry);
             followChanges();
+        }
+    }
+
+    private void noteHolds(GroupId group, Bytes entry) {
+        Advance advance =
+                group.equals(GroupId.LEDGER) ? LedgerEntry.decode(entry).advance() : null;
+        if (advance != null
+                && !advance.epochs().isEmpty()
+                && advance.joins(ledger.timeS(), ledger.reads().summary().epoch())) {
+            decisions.builds.ledgerReaches(
+                    advance.lastEpoch(),
+                    () -> events.windows().stream()
+                            .filter(ledger.reads()::isSealed)
+                            .collect(Collectors.toSet()));
         }
     }
 
@@ -162,6 +183,10 @@ public final class Referee {
         if (header != null) {
             owners.readTotals(header, view.totals());
             exact.read(header, view.totals(), tenant);
+            answers.read(header, view.totals(), tenant);
+            if (tenant == null) {
+                guarded.read(header, view.totals());
+            }
         }
         versions.read(before, header);
     }

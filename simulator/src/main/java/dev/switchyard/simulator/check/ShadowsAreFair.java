@@ -20,10 +20,12 @@ final class ShadowsAreFair {
     }
 
     void compared(Comparison comparison) {
-        if (!comparison.complete()) {
+        Epoch epoch = decisions.epochOf(comparison.window());
+        if (!comparison.complete()
+                || !decisions.billAsEver(epoch.owners().keySet())
+                || !decisions.billAsEver(Set.of(comparison.version()))) {
             return;
         }
-        Epoch epoch = decisions.epochOf(comparison.window());
         BucketSet buckets = epoch.shadows().getOrDefault(comparison.version(), BucketSet.NONE);
         var shadow = expected.rows(comparison.window(), comparison.asOfS(), Map.of(comparison.version(), buckets));
         var owners = expected.rows(comparison.window(), comparison.asOfS(), epoch.owners());

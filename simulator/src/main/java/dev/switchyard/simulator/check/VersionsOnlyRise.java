@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 /** Promise 3: a version counts the ticks that amended the window, and no read is older than one that ended before it began. */
 final class VersionsOnlyRise {
     private final Settings settings;
+    private final Decisions decisions;
     private final Expected expected;
 
-    VersionsOnlyRise(Settings settings, Expected expected) {
+    VersionsOnlyRise(Settings settings, Decisions decisions, Expected expected) {
+        this.decisions = decisions;
         this.settings = settings;
         this.expected = expected;
     }
@@ -21,7 +23,10 @@ final class VersionsOnlyRise {
             boolean rose = header != null && header.version() >= before.version() && header.asOfS() >= before.asOfS();
             Violation.unless(before.sealed() ? before.equals(header) : rose, "read %s after %s", header, before);
         }
-        if (header != null) {
+        // A recompute that changes the rows is one more amendment.
+        if (header != null
+                && decisions.billAsEver(
+                        decisions.epochOf(header.window()).owners().keySet())) {
             Window window = header.window();
             long version = 1 + expected.amendments(window, window.endS() + settings.graceS(), header.asOfS());
             Violation.unless(header.version() == version, "the version should be %d: %s", version, header);

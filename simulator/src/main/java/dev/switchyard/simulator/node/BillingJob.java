@@ -9,7 +9,8 @@ import java.math.BigDecimal;
 import java.util.Map;
 
 /**
- * The stock job, with four more settings: {@code free} names a meter to filter out, {@code fee} is added to the meter
+ * The stock job, with five more settings: {@code surcharge_on} bills 10 more for each event whose id starts so,
+ * {@code free} names a meter to filter out, {@code fee} is added to the meter
  * "fees" for each event, {@code gauges} adds a row of every other aggregate, and {@code fails_on}
  * names a meter on which it throws.
  */
@@ -39,6 +40,10 @@ public final class BillingJob implements Job {
         }
         if (!meter.equals(settings.get("free"))) {
             stock.process(event, meters);
+            String mark = settings.get("surcharge_on");
+            if (mark != null && event.id().startsWith(mark)) {
+                meters.add(BigDecimal.TEN);
+            }
             String fee = settings.get("fee");
             if (fee != null) {
                 meters.add("fees", new BigDecimal(fee));

@@ -127,7 +127,11 @@ public final class Node {
     private void beat() {
         List<WorkerReport> workers = new ArrayList<>();
         builds.forEach((version, build) -> {
-            for (Lane lane : List.of(Lane.owner(version), Lane.shadowOf(version))) {
+            Set<Lane> lanes = new TreeSet<>(List.of(Lane.owner(version), Lane.shadowOf(version)));
+            stuck.keySet().stream()
+                    .filter(lane -> lane.version().equals(version))
+                    .forEach(lanes::add);
+            for (Lane lane : lanes) {
                 WorkerReport.Stuck event = stuck.get(lane);
                 List<WorkerReport.Stuck> events = event == null ? List.of() : List.of(event);
                 workers.add(new WorkerReport(lane, build.id(), !deadWorkers.contains(version), null, 0, events, 0));

@@ -1,0 +1,39 @@
+package dev.switchyard.simulator.check;
+
+import dev.switchyard.core.ledger.Total;
+import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** In a guarded ramp, no window seals with a candidate's row that differs from the base's, but for the meters that may. */
+final class BadRowsNeverSeal {
+    private final Decisions decisions;
+    private final Expected expected;
+
+    BadRowsNeverSeal(Decisions decisions, Expected expected) {
+        this.decisions = decisions;
+        this.expected = expected;
+    }
+
+    void read(WindowHeader header, List<Total> totals) {
+        Epoch epoch = decisions.epochOf(header.window());
+        GuardTerms guard = decisions.builds.guardOf(epoch);
+        Map<String, String> base = guard == null ? null : decisions.builds.lifelong(guard.base());
+        if (!header.sealed() || guard == null || base == null) {
+            return;
+        }
+        Map<Expected.Series, Expected.Sum> right = Expected.shown(expected.rows(
+                header.window(), header.asOfS(), Map.of(guard.base(), epoch.guardedBuckets()), any -> base));
+        Map<Expected.Series, Expected.Sum> sealed = totals.stream()
+                .filter(total -> total.owner().equals(guard.candidate()))
+                .collect(Collectors.toMap(
+                        total -> Expected.Series.of(total.row()), total -> Expected.Sum.of(total.row())));
+        right.keySet().removeIf(series -> guard.expectDiff().contains(series.meter()));
+        sealed.keySet().removeIf(series -> guard.expectDiff().contains(series.meter()));
+        Violation.unless(
+                sealed.equals(right), "a guarded window sealed with %s, not the base's %s: %s", sealed, right, header);
+    }
+}

@@ -1,0 +1,143 @@
+package dev.switchyard.simulator.check;
+
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.JobVersion;
+import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each version's rows must be computed with. A version that is patched to bill differently has rows of both builds,
+ * in no fixed measure, until a recompute has replaced them.
+ */
+final class Builds {
+    private static final class Recompute {
+        final long holdEpoch;
+        final boolean byHand;
+        LedgerOrder order;
+        /** The windows that had sealed when the ledger began to hold the rest; null until it does. */
+        @Nullable
+        Set<Window> missed;
+
+        Recompute(long holdEpoch, boolean byHand, LedgerOrder order) {
+            this.holdEpoch = holdEpoch;
+            this.byHand = byHand;
+            this.order = order;
+        }
+    }
+
+    /** By version, every build that has run, oldest first. */
+    private final Map<String, List<Build>> ran = new HashMap<>();
+    /** By version, the last. */
+    private final Map<String, Recompute> recomputes = new HashMap<>();
+    /** By version, those whose rows it may have taken over. */
+    private final Map<String, Set<String>> models = new HashMap<>();
+    /** By candidate, the epoch of its last waiver. */
+    private final Map<String, Long> waived = new HashMap<>();
+
+    void saw(List<JobVersion> versions) {
+        for (JobVersion version : versions) {
+            List<Build> builds = ran.computeIfAbsent(version.name(), name -> new ArrayList<>());
+            if (!builds.contains(version.build())) {
+                builds.add(version.build());
+            }
+        }
+    }
+
+    void ordered(Change cause, long epoch, LedgerOrder order) {
+        if (order.like() != null) {
+            models.computeIfAbsent(order.version(), name -> new HashSet<>()).add(order.like());
+        }
+        switch (order.kind()) {
+            case HOLD -> recomputes.put(order.version(), new Recompute(epoch, cause instanceof Change.Order, order));
+            case REPLACE -> Objects.requireNonNull(recomputes.get(order.version())).order = order;
+            case RELEASE -> recomputes.remove(order.version());
+            case WAIVE -> waived.put(order.version(), epoch);
+        }
+    }
+
+    /** Call it before each entry of the ledger's root, with the newest epoch that the root will then have. */
+    void ledgerReaches(long epoch, Supplier<Set<Window>> sealed) {
+        for (Recompute each : recomputes.values()) {
+            if (each.missed == null && each.holdEpoch <= epoch) {
+                each.missed = sealed.get();
+            }
+        }
+    }
+
+    /** Null if it has been patched to bill differently. */
+    @Nullable
+    Map<String, String> lifelong(String version) {
+        boolean mixed = models.getOrDefault(version, Set.of()).stream()
+                .anyMatch(model -> common(Objects.requireNonNull(ran.get(model))) == null);
+        return mixed ? null : common(Objects.requireNonNull(ran.get(version)));
+    }
+
+    /** What guards the window, unless that was waived. */
+    @Nullable
+    GuardTerms guardOf(Epoch epoch) {
+        GuardTerms guard = epoch.guard();
+        return guard == null || waived.getOrDefault(guard.candidate(), 0L) > epoch.number() ? null : guard;
+    }
+
+    /** The settings with which all of a version's rows in that state of a window are computed; null if they may be mixed. */
+    @Nullable
+    Map<String, String> of(String version, WindowHeader header, Epoch epoch) {
+        Recompute last = recomputes.get(version);
+        if (lifelong(version) != null) {
+            return lifelong(version);
+        }
+        if (last == null
+                || last.order.kind() != LedgerOrder.Kind.REPLACE
+                || !(header.sealed() || header.asOfS() > last.order.atS())) {
+            return null;
+        }
+        Map<String, String> since = common(Objects.requireNonNull(ran.get(version)).stream()
+                .filter(build -> !Build.isOlder(build.id(), last.order.build()))
+                .toList());
+        return header.window().startS() > last.order.atS() || reaches(last, header.window(), epoch, since)
+                ? since
+                : null;
+    }
+
+    private boolean reaches(Recompute last, Window window, Epoch epoch, @Nullable Map<String, String> settings) {
+        if (last.missed == null || last.missed.contains(window)) {
+            return false;
+        }
+        GuardTerms guard = epoch.guard();
+        if (guard != null && guard.candidate().equals(last.order.version())) {
+            // A replay that would spoil a guarded window may leave it alone.
+            return guardOf(epoch) != null
+                    && guard.base().equals(last.order.like())
+                    && Objects.equals(lifelong(guard.base()), settings);
+        }
+        Long afterS = last.order.replayAfterS();
+        return last.byHand || (afterS != null && window.startS() > afterS);
+    }
+
+    /** Whether a job fails does not change what it bills. */
+    private static @Nullable Map<String, String> common(List<Build> builds) {
+        List<Map<String, String>> distinct = builds.stream()
+                .map(build -> {
+                    Map<String, String> settings = new TreeMap<>(build.settings());
+                    settings.remove("fails_on");
+                    return settings;
+                })
+                .distinct()
+                .toList();
+        return distinct.size() == 1 ? distinct.get(0) : null;
+    }
+}
