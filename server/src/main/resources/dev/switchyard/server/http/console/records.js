@@ -5,6 +5,8 @@ import { byId, clock, duration, el, grouped, note, pill, plural, show, table, ve
 
 const MAX_DIFFERENCES = 6;
 const LOOKUP_WINDOWS = 6;
+const SHOWN_ADJUSTMENTS = 10;
+const ADJUSTMENT_PAGES = 20;
 
 export function showDifferences(comparisons) {
   const complete = comparisons.filter((comparison) => comparison.complete);
@@ -42,16 +44,45 @@ export function showWindowSizes(status) {
 
 export async function lookUp(status, tenant) {
   const sizeS = Number(byId("size").value);
-  const to = new Date(Date.parse(status.log_time) + 1000);
+  const to = new Date((Math.floor(Date.parse(status.log_time) / 1000 / sizeS) + 1) * sizeS * 1000);
   const from = new Date(to - LOOKUP_WINDOWS * sizeS * 1000);
   const query = new URLSearchParams({ window: `${sizeS}s`, from: from.toISOString(), to: to.toISOString() });
   try {
-    const { windows } = await get(`v1/tenants/${encodeURIComponent(tenant)}/usage?${query}`);
+    const [{ windows }, adjustments] = await Promise.all([
+      get(`v1/tenants/${encodeURIComponent(tenant)}/usage?${query}`),
+      adjustmentsOf(tenant, duration(sizeS)),
+    ]);
     show("usage", table(["Window", "State", "Meter", "Owner", "#Count", "#Value"],
-      windows.toReversed().flatMap((window) => usageRows(status, window))));
+      windows.toReversed().flatMap((window) => usageRows(status, window))), adjustmentTable(status, adjustments));
   } catch (error) {
     show("usage", el("p.bad", error.message));
   }
+}
+
+/** The feed runs oldest first, so the newest are at the end of the last page. */
+async function adjustmentsOf(tenant, size) {
+  const found = { newest: [], count: 0, complete: false };
+  for (let page = 0, after = 0; page < ADJUSTMENT_PAGES && !found.complete; page++) {
+    const { adjustments, next } = await get(`v1/adjustments?${new URLSearchParams({ tenant, after, limit: 10000 })}`);
+    const ofSize = adjustments.filter(({ window }) => window === size);
+    found.newest = [...found.newest, ...ofSize].slice(-SHOWN_ADJUSTMENTS);
+    found.count += ofSize.length;
+    found.complete = adjustments.length === 0;
+    after = next;
+  }
+  return found;
+}
+
+function adjustmentTable(status, { newest, count, complete }) {
+  if (count === 0) return [];
+  const signed = (number) => (Number(number) > 0 ? "+" : "") + grouped(number);
+  const part = !complete ? "; there are more" : count > newest.length ? `; these are the last ${newest.length}` : "";
+  return [
+    note(`${plural(count, "adjustment")} to windows of this size, beside their totals${part}.`),
+    table(["Window", "Reason", "Meter", "Version", "#Count", "#Value"], newest.toReversed().map((each) => [
+      each.start.replace("T", " ").replace("Z", ""), each.reason, meterOf(each), versionLabel(status, each.version),
+      signed(each.count), (each.aggregate ?? "sum") === "sum" ? signed(each.sum) : valueOf(each)])),
+  ];
 }
 
 function usageRows(status, window) {
