@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * time, and halves a range whose rows do not fit, so its memory does not grow with the number of tenants.
  */
 final class PeriodExport implements Export {
-    private static final int RANGES_AT_ONCE = 4;
+    private static final int RANGES_AT_ONCE = 8;
     private static final int FIRST_WIDTH = 256;
     /** Leaves room for the replies, for tables that double, and for sorting. */
     private static final long BYTES_A_RANGE = Runtime.getRuntime().maxMemory() / (8 * RANGES_AT_ONCE);

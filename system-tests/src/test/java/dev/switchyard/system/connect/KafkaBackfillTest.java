@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** From Kafka to an invoice, through an outage of the source that is longer than lateness. */
 @Tag("long")
-class BackfillTest {
+class KafkaBackfillTest {
     private static final int TENANTS = 20;
     private static final int BEFORE = 1_000;
     private static final int ALL = 30_000;
