@@ -48,6 +48,8 @@ written before any code.
 | | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
+| | [PostgreSQL sink](postgres-sink.md) | How does it keep up, and outlive a frozen copy? |
+| | [Period export](period-export.md) | How is a month added up in bounded memory? |
 | Evidence | [Verifier](verifier.md) | How is every final read checked at full rate? |
 | | [Simulator](simulator.md) | Which mistakes does it catch, and what did it find? |
 | | [Bugs found by faults](bugs-found-by-faults.md) | What broke on real processes? |
