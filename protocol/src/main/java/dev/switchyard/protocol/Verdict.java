@@ -31,6 +31,10 @@ public enum Verdict {
         return this == ACCEPTED || this == DUPLICATE || this == ADJUSTED;
     }
 
+    public static boolean isCode(byte code) {
+        return code == MAY_HAVE_COUNTED || (code >= 0 && code < BY_CODE.length);
+    }
+
     public static Verdict of(byte code) {
         return BY_CODE[code & WITHOUT_FLAG];
     }

@@ -25,7 +25,6 @@ public record Answers(List<Optional<Verdicts>> verdicts, long ticket) {
             List.of(Outcome.JUDGED, Outcome.NOT_LEADER, Outcome.OVERLOADED, Outcome.IN_DOUBT, Outcome.MALFORMED);
 
     private static final int MISSING = 0xFF;
-    private static final int VERDICT_CODES = Verdict.values().length;
 
     public Bytes encode() {
         Encoder out = IngestProtocol.start().putFixed(ticket).putVarint(verdicts.size());
@@ -62,7 +61,7 @@ public record Answers(List<Optional<Verdicts>> verdicts, long ticket) {
         long loggedAtS = in.getSigned();
         byte[] codes = in.getBytes().copy();
         for (byte code : codes) {
-            if (code < 0 || code >= VERDICT_CODES) {
+            if (!Verdict.isCode(code)) {
                 throw new MalformedException("no verdict has code " + code);
             }
         }

@@ -19,6 +19,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.node.LedgerReplica;
@@ -46,6 +47,7 @@ public final class Referee {
     private final Map<GroupId, LedgerState> ledgers = new TreeMap<>();
     private final LedgerState ledger;
     private final EventsCountOnce countOnce;
+    private final TooLateIsCertain certain;
     private final FinalIsExact exact;
     private final VersionsOnlyRise versions;
     private final OwnersAreFixed owners;
@@ -63,6 +65,7 @@ public final class Referee {
         decisions = new Decisions(charter);
         ledger = ledger(GroupId.LEDGER);
         Expected expected = new Expected(events, decisions);
+        certain = new TooLateIsCertain(events);
         countOnce = new EventsCountOnce(settings, events);
         exact = new FinalIsExact(settings, events, decisions);
         versions = new VersionsOnlyRise(settings, decisions, expected);
@@ -155,6 +158,9 @@ public final class Referee {
     public void judged(List<Usage> run, Verdicts verdicts) {
         for (int i = 0; i < run.size(); i++) {
             countOnce.answered(run.get(i), verdicts.get(i), verdicts.loggedAtS());
+            if (verdicts.get(i) == Verdict.TOO_LATE && !verdicts.mayHaveCounted(i)) {
+                certain.neverCounted(run.get(i), verdicts.loggedAtS());
+            }
         }
     }
 
