@@ -11,12 +11,15 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.transport.RpcException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link Replay} from one partition's retained log. It lives on the partition's loop. */
 final class Recomputation implements Feed.Sink {
+    private static final long TICK_WAIT_MS = 100;
+
     private final long asOfS;
     private final long maxBytes;
     private final Feed feed;
@@ -24,10 +27,13 @@ final class Recomputation implements Feed.Sink {
     private final CompletableFuture<Bytes> result;
 
     private Recomputation(
-            Feed.Source source, WorkerProcess worker, Replay replay, Checkpoint from, CompletableFuture<Bytes> result) {
-        // A backfill can lie anywhere in the rest of the log, and is committed at the tick after it.
-        boolean backfilled = replay.scope().backfilledThrough() > from.index();
-        asOfS = Math.max(replay.asOfS(), backfilled ? source.state().timeS() + 1 : 0);
+            Feed.Source source,
+            WorkerProcess worker,
+            Replay replay,
+            Checkpoint from,
+            long asOfS,
+            CompletableFuture<Bytes> result) {
+        this.asOfS = asOfS;
         maxBytes = replay.maxBytes();
         rows = new WindowTables(replay.grainS());
         this.result = result;
@@ -48,11 +54,33 @@ final class Recomputation implements Feed.Sink {
             }
             Checkpoint from = checkpointBefore(
                     source.state(), replay.partition(), replay.scope().window().startS());
-            Feed feed = new Recomputation(source, worker, replay, from, result).feed;
-            result.whenCompleteAsync((block, error) -> feed.close(), source.loop());
-            feed.start(from);
+            long asOfS = Math.max(replay.asOfS(), tickAfterBackfills(source.state(), replay, from));
+            Recomputation recomputation = new Recomputation(source, worker, replay, from, asOfS, result);
+            recomputation.startOnceLogged(source, from);
         } catch (RpcException e) {
             result.completeExceptionally(e);
+        }
+    }
+
+    /** A backfill can lie anywhere in the rest of the log, and its rows come with the tick after it. */
+    private static long tickAfterBackfills(PartitionState state, Replay replay, Checkpoint from) {
+        long through = replay.scope().backfilledThrough();
+        if (through <= from.index()) {
+            return 0;
+        }
+        return Collections.max(state.checkpointIndexes()) >= through ? state.timeS() : state.timeS() + 1;
+    }
+
+    /** Its feed reads the stored log, and hears of no later entry. */
+    private void startOnceLogged(Feed.Source source, Checkpoint from) {
+        if (result.isDone()) {
+            return;
+        }
+        if (source.state().timeS() < asOfS) {
+            source.loop().after(TICK_WAIT_MS, () -> startOnceLogged(source, from));
+        } else {
+            result.whenCompleteAsync((block, error) -> feed.close(), source.loop());
+            feed.start(from);
         }
     }
 
