@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * are then searched on disk by an event's time. Later the oldest files are forgotten.
  */
 public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
-    /** The open segment takes about 14 bytes an identity, so it is kept to a small share of them. */
+    /** The open segment takes about 15 bytes an identity, so it is kept to a small share of them. */
     private static final int MIN_SEGMENTS = 64;
 
     /**
@@ -48,7 +48,6 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final Host host;
     private final long run = ThreadLocalRandom.current().nextLong();
     private final OpenSegment open = new OpenSegment();
-    private final Claims claims = new Claims();
     private final OpenFiles files = new OpenFiles();
     private final Volumes volumes;
     private final SegmentWriter writer;
@@ -74,7 +73,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         unloaded = recovered.volumes();
         volumes = new Volumes(unloaded, host.background);
         writer = new SegmentWriter(folder, host.background, host.syncer);
-        screening = new Screening(volumes, open, claims);
+        screening = new Screening(volumes, open);
         finder = new Finder(volumes, open, screening, files);
         forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files);
         upkeep = new Upkeep(volumes, screening, writer, host.background, forgetting::retire);
@@ -144,15 +143,20 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     @Override
     public void add(Fingerprints identities, long earliestS, long latestS) {
         requireOpen();
-        screening.applied(identities);
+        if (!open.isClaimed(identities)) {
+            // They are another leader's, and the screen lacks them.
+            open.dropClaims();
+            screening.close();
+        }
         EventTimes times = new EventTimes(earliestS, latestS);
         for (int from = 0; from < identities.size(); ) {
-            int fitting =
-                    (int) Math.min(identities.size() - from, volumes.room(forgetting.neededEntries()) - open.count());
             if (open.count() == 0) {
                 open.expect(Math.max(volumes.entriesInMemory(), forgetting.neededEntries()) / MIN_SEGMENTS);
             }
-            from += open.add(identities, from, fitting, times);
+            long room = Math.min(open.space(), volumes.room(forgetting.neededEntries()) - open.count());
+            int length = (int) Math.min(identities.size() - from, room);
+            open.add(identities, from, length, times);
+            from += length;
             if (from < identities.size()) {
                 seal(null);
             }
@@ -186,7 +190,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     @Override
     public void dropClaims() {
-        claims.drop();
+        open.dropClaims();
     }
 
     @Override
@@ -216,7 +220,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             unclosed.clear();
             openAfterIndex = logIndex;
         }
-        claims.shrink();
+        open.shrinkClaims();
     }
 
     @Override
@@ -316,7 +320,6 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
                 + upkeep.memoryBytes()
                 + screening.memoryBytes()
                 + open.memoryBytes()
-                + claims.memoryBytes()
                 + writer.unwrittenBytes();
     }
 

@@ -9,18 +9,20 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The newest identities in full. Each goes straight into its block of the file to be, so nothing is sorted or hashed. */
+/**
+ * The newest identities in full. Each goes straight into its block of the file to be, so nothing is sorted or hashed. A
+ * leader's claims follow the added ones in each block, so they are in place already when they are added.
+ */
 final class OpenSegment {
-    /** The first block fills when the average is near this. */
-    static final int USUAL_BLOCK_ENTRIES = 200;
-
-    private static final int MAX_BLOCK_ENTRIES = 256;
+    private static final int FULL_BLOCK_ENTRIES = 192;
     /** Bounds the pause in which a segment is sealed. */
     private static final int MAX_BLOCKS = 8192;
 
     private static final int LEAST_ROOM = 4;
+    private static final int LARGEST_WIDENING = 64;
 
-    private int[] filled = new int[0];
+    private final Claims claims = new Claims();
+    private int[] filled = new int[MIN_BLOCKS];
     private byte[] bytes = new byte[0];
     /** How many entries each block has room for. */
     private int room;
@@ -29,75 +31,104 @@ final class OpenSegment {
     private int lastCount;
     private EventTimes times = EventTimes.NONE;
 
+    /** Without the claims. */
     int count() {
         return count;
     }
 
-    long memoryBytes() {
-        return bytes.length + (long) filled.length * Integer.BYTES;
+    int claimed() {
+        return claims.size();
     }
 
-    /** Says, while it is empty, about how many identities should fill it. */
+    /** How many more it should take. */
+    int space() {
+        return filled.length * FULL_BLOCK_ENTRIES - count;
+    }
+
+    long memoryBytes() {
+        return bytes.length + (long) filled.length * Integer.BYTES + claims.memoryBytes();
+    }
+
+    /** Says, while nothing is added, about how many identities should fill it. */
     void expect(long entries) {
-        long fitting = Long.highestOneBit(entries / USUAL_BLOCK_ENTRIES);
+        long fitting = Long.highestOneBit(entries / FULL_BLOCK_ENTRIES);
         int blocks = (int) Math.max(MIN_BLOCKS, Math.min(MAX_BLOCKS, fitting));
         if (blocks != filled.length) {
-            filled = new int[blocks];
-            room = Math.max(LEAST_ROOM, room);
-            bytes = new byte[blocks * room * ENTRY_BYTES];
+            layOut(blocks, room);
         }
     }
 
-    /** Returns how many it took, which is fewer once it is full. */
-    int add(Fingerprints identities, int from, int length, EventTimes theirs) {
-        int taken = fill(identities, from, from + length) - from;
-        while (taken < length && room < MAX_BLOCK_ENTRIES) {
-            widen();
-            taken = fill(identities, from + taken, from + length) - from;
-        }
-        count += taken;
-        times = taken == 0 ? times : times.and(theirs);
-        return taken;
+    private void layOut(int blocks, int entriesEach) {
+        filled = new int[blocks];
+        room = entriesEach;
+        bytes = new byte[blocks * room * ENTRY_BYTES];
+        claims.forEach(this::put);
     }
 
-    /** Takes them all, however large its blocks get. */
-    void addAll(Fingerprints identities, EventTimes theirs) {
-        for (int from = 0; (from += add(identities, from, identities.size() - from, theirs)) < identities.size(); ) {
-            widen();
-        }
+    void claim(long high, int low) {
+        claims.append(high, low);
+        put(high, low);
     }
 
-    private int fill(Fingerprints identities, int from, int until) {
-        int shift = -Integer.numberOfTrailingZeros(filled.length);
-        for (int i = from; i < until; i++) {
-            long high = identities.high(i);
-            int block = (int) (high >>> shift);
-            int slot = filled[block];
-            if (slot == room) {
-                return i;
+    /** Whether these are the oldest claims, in their order. */
+    boolean isClaimed(Fingerprints identities) {
+        return claims.startWith(identities);
+    }
+
+    void dropClaims() {
+        takeOutClaims();
+        claims.removeOldest(claims.size());
+    }
+
+    private void takeOutClaims() {
+        claims.forEach((high, low) -> filled[SegmentFormat.block(high, filled.length)]--);
+    }
+
+    void shrinkClaims() {
+        claims.shrink();
+    }
+
+    /** They must be its oldest claims, unless it has none. */
+    void add(Fingerprints identities, int from, int length, EventTimes theirs) {
+        if (claims.size() > 0) {
+            claims.removeOldest(length);
+        } else {
+            for (int i = from; i < from + length; i++) {
+                put(identities.high(i), (int) identities.low(i));
             }
-            filled[block] = slot + 1;
-            SegmentFormat.put(bytes, (block * room + slot) * ENTRY_BYTES, high, (int) identities.low(i));
         }
-        return until;
+        count += length;
+        times = length == 0 ? times : times.and(theirs);
+    }
+
+    private void put(long high, int low) {
+        int block = SegmentFormat.block(high, filled.length);
+        int slot = filled[block];
+        if (slot == room) {
+            widen();
+        }
+        filled[block] = slot + 1;
+        SegmentFormat.put(bytes, (block * room + slot) * ENTRY_BYTES, high, low);
     }
 
     private void widen() {
-        byte[] wider = new byte[2 * bytes.length];
+        int wider = room + Math.max(LEAST_ROOM, Math.min(LARGEST_WIDENING, room));
+        byte[] moved = new byte[filled.length * wider * ENTRY_BYTES];
         for (int block = 0; block < filled.length; block++) {
-            int at = block * room * ENTRY_BYTES;
-            System.arraycopy(bytes, at, wider, 2 * at, filled[block] * ENTRY_BYTES);
+            int length = filled[block] * ENTRY_BYTES;
+            System.arraycopy(bytes, block * room * ENTRY_BYTES, moved, block * wider * ENTRY_BYTES, length);
         }
-        bytes = wider;
-        room *= 2;
+        bytes = moved;
+        room = wider;
     }
 
+    /** Added or claimed. */
     boolean contains(long high, int low) {
         int block = SegmentFormat.block(high, filled.length);
-        return count > 0 && SegmentFormat.CURRENT.contains(bytes, block * room * ENTRY_BYTES, filled[block], high, low);
+        return SegmentFormat.CURRENT.contains(bytes, block * room * ENTRY_BYTES, filled[block], high, low);
     }
 
-    /** The list is reused. */
+    /** With the claims. The list is reused. */
     void forEachBlock(Consumer<Fingerprints> taker) {
         Fingerprints batch = new Fingerprints();
         for (int block = 0; block < filled.length; block++) {
@@ -107,10 +138,11 @@ final class OpenSegment {
         }
     }
 
-    /** Moves the entries into a segment that is not yet on disk. Blocks that are far from full are joined. */
+    /** Moves the entries, but not the claims, into a segment that is not yet on disk. Blocks far from full are joined. */
     Segment seal(Path folder, Segment.Key key, Segment.@Nullable End end) {
+        takeOutClaims();
         SegmentFormat format = SegmentFormat.CURRENT;
-        int fitting = Integer.highestOneBit(2 * count / USUAL_BLOCK_ENTRIES);
+        int fitting = Integer.highestOneBit(2 * count / FULL_BLOCK_ENTRIES);
         int blocks = Math.max(MIN_BLOCKS, Math.min(filled.length, fitting));
         int joined = filled.length / blocks;
         Segment.Header header = new Segment.Header(format, key, count, blocks, times, end);
@@ -131,14 +163,14 @@ final class OpenSegment {
         return SegmentFormat.finish(folder, header, entriesBefore, image);
     }
 
-    /** Keeps its arrays unless they were mostly unused twice in a row: a generation ends with a small part. */
+    /** Keeps the claims, and its arrays unless they were mostly unused twice in a row: a generation ends with a small part. */
     void clear() {
-        if (4L * Math.max(count, lastCount) < (long) filled.length * room) {
-            filled = new int[0];
-            bytes = new byte[0];
-            room = 0;
+        if (8L * Math.max(count + claims.size(), lastCount) < (long) filled.length * room) {
+            layOut(MIN_BLOCKS, 0);
+        } else {
+            Arrays.fill(filled, 0);
+            claims.forEach(this::put);
         }
-        Arrays.fill(filled, 0);
         lastCount = count;
         count = 0;
         times = EventTimes.NONE;

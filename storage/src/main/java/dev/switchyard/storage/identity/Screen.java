@@ -14,8 +14,8 @@ import java.util.function.BooleanSupplier;
 final class Screen implements AutoCloseable {
     /** It then lets 1% of new events through. */
     private static final int BITS_EACH_WHEN_NEW = 11;
-    /** And 6% by now. */
-    private static final int BITS_EACH_WHEN_WORN = 6;
+    /** And 4% by now. */
+    private static final int BITS_EACH_WHEN_WORN = 7;
 
     private static final long LEAST_LINES = 512;
     /** A build takes one range of fingerprints at a time from every segment, so that it writes within the cache. */
@@ -95,15 +95,18 @@ final class Screen implements AutoCloseable {
             }
             touched = sum;
             for (int i = from; i < until; i++) {
-                long high = identities.high(i);
-                long line = line(high);
-                long missing = (threeBits((int) identities.low(i)) & ~UNSAFE.getLong(firstWord(line, high)))
-                        | (threeBits((int) high) & ~UNSAFE.getLong(secondWord(line, high)));
                 places[count] = i;
-                count += missing == 0 ? 1 : 0;
+                count += mayHold(identities.high(i), (int) identities.low(i)) ? 1 : 0;
             }
         }
         return count;
+    }
+
+    boolean mayHold(long high, int low) {
+        long line = line(high);
+        long missing = (threeBits(low) & ~UNSAFE.getLong(firstWord(line, high)))
+                | (threeBits((int) high) & ~UNSAFE.getLong(secondWord(line, high)));
+        return missing == 0;
     }
 
     private long line(long high) {

@@ -17,14 +17,12 @@ final class Screening implements AutoCloseable {
 
     private final Volumes volumes;
     private final OpenSegment open;
-    private final Claims claims;
     private @Nullable Screen screen;
     private boolean leading;
 
-    Screening(Volumes volumes, OpenSegment open, Claims claims) {
+    Screening(Volumes volumes, OpenSegment open) {
         this.volumes = volumes;
         this.open = open;
-        this.claims = claims;
     }
 
     long memoryBytes() {
@@ -44,14 +42,21 @@ final class Screening implements AutoCloseable {
 
     /** A claim enters the screen while the look-up's line is still in the cache. */
     void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {
-        leading |= claims.claim(identities, wanted, found, screen);
-    }
-
-    /** Identities that were not claimed are another leader's, and the screen lacks them. */
-    void applied(Fingerprints identities) {
-        if (!claims.applied(identities)) {
-            close();
+        Screen current = screen;
+        int before = open.claimed();
+        for (int i = 0; i < identities.size(); i++) {
+            long high = identities.high(i);
+            int low = (int) identities.low(i);
+            // The look-up has seen all but this run's own claims.
+            found[i] = found[i] || ((current == null || current.mayHold(high, low)) && open.contains(high, low));
+            if (wanted[i] && !found[i]) {
+                open.claim(high, low);
+                if (current != null) {
+                    current.add(high, low);
+                }
+            }
         }
+        leading |= open.claimed() > before;
     }
 
     /** Null unless one is due. */
@@ -64,7 +69,7 @@ final class Screening implements AutoCloseable {
         List<Segment> segments = volumes.inMemory().stream()
                 .flatMap(volume -> volume.segments().stream())
                 .toList();
-        long expected = entries + claims.size();
+        long expected = entries + open.claimed();
         return new Plan(() -> Screen.of(segments, expected, cancelled), volumes.serial(), Screen.bytesFor(expected));
     }
 
@@ -85,12 +90,12 @@ final class Screening implements AutoCloseable {
         }
         if (wanted) {
             open.forEachBlock(built::addAll);
-            claims.addTo(built);
         } else {
             close();
         }
     }
 
+    /** It no longer leads. */
     @Override
     public void close() {
         if (screen != null) {

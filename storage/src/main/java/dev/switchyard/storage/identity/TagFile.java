@@ -28,7 +28,7 @@ import java.util.function.IntPredicate;
 record TagFile(Path path, int lines, List<Segment.Key> segments) {
     static final String FILE_PREFIX = "tags-";
 
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final int HEADER_BYTES = 3 * Integer.BYTES + TagTable.STAMPS * 3 * Long.BYTES + Checksums.BYTES;
     private static final int RECORD_BYTES = LINE_BYTES + SLOTS + Checksums.BYTES;
     private static final int CHUNK_RECORDS = 2048;

@@ -35,6 +35,7 @@ final class TagTable implements AutoCloseable {
 
     private final int lines;
     private final OffHeap tags;
+    private final long start;
     private @Nullable OffHeap sides;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
@@ -43,6 +44,7 @@ final class TagTable implements AutoCloseable {
     private TagTable(int lines, boolean empty) {
         this.lines = lines;
         tags = empty ? OffHeap.zeroed((long) lines * LINE_BYTES) : OffHeap.unset((long) lines * LINE_BYTES);
+        start = tags.start();
         sides = empty ? OffHeap.zeroed((long) lines * SIDE_BYTES) : null;
     }
 
@@ -82,7 +84,7 @@ final class TagTable implements AutoCloseable {
     }
 
     long address(int line) {
-        return tags.start() + (long) line * LINE_BYTES;
+        return start + (long) line * LINE_BYTES;
     }
 
     long sideAddress(int line) {
@@ -101,9 +103,10 @@ final class TagTable implements AutoCloseable {
         return SegmentFormat.block(high, lines);
     }
 
+    /** Backwards, where a sweep has just been. */
     static int next(int line, long high, int lines) {
-        int next = line + 1 + ((int) (high >>> 21) & (LONGEST_STEP - 1));
-        return next < lines ? next : next - lines;
+        int next = line - 1 - ((int) (high >>> 21) & (LONGEST_STEP - 1));
+        return next >= 0 ? next : next + lines;
     }
 
     private static int tag(long high) {
