@@ -95,9 +95,14 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
 
     /** Frees the room of deleted files. Call it every second or so. */
     public void sweep() {
+        sweep(nowMs.getAsLong());
+    }
+
+    /** Keeps those that a read which began at that time may still want. */
+    public void sweep(long oldestReadMs) {
         for (Entry entry : all()) {
             State state = entry.state;
-            long idleMs = nowMs.getAsLong() - entry.usedMs;
+            long idleMs = oldestReadMs - entry.usedMs;
             if (state == State.DELETED ? idleMs > LINGER_MS : state == State.DRAFT && idleMs > DRAFT_LINGER_MS) {
                 entry.state = State.GONE;
                 entry.unlink();
@@ -169,9 +174,11 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
             return Bytes.of(bytes);
         }
 
-        void unlink() {
+        synchronized void unlink() {
             try {
-                Files.deleteIfExists(path());
+                if (!closed) {
+                    Files.deleteIfExists(path());
+                }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -38,6 +38,19 @@ public record Page(int bucket, Bytes rows, boolean sorted) {
         return pages;
     }
 
+    /** Whether its rows are in order, with no series twice. */
+    static boolean isSorted(Bytes rows) {
+        RowReader before = new RowReader(rows);
+        RowReader row = new RowReader(rows);
+        row.next();
+        while (before.next() && row.next()) {
+            if (RowReader.compare(before, row) >= 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** The next pages, until they hold so many bytes or there are no more. */
     public static List<Page> take(Source<Page> pages, int bytes) {
         List<Page> taken = new ArrayList<>();

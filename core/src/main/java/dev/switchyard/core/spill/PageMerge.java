@@ -1,6 +1,5 @@
 package dev.switchyard.core.spill;
 
-import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -70,16 +69,11 @@ public final class PageMerge {
 
     /** A table keeps the order of adding, but for a row that had to grow. */
     private static Bytes inOrder(Bytes rows) {
-        RowReader before = new RowReader(rows);
-        RowReader row = new RowReader(rows);
-        row.next();
-        while (before.next() && row.next()) {
-            if (RowReader.compare(before, row) > 0) {
-                Encoder out = new Encoder(rows.length());
-                Page.sorted(0, rows).forEach(page -> out.putRaw(page.rows()));
-                return out.bytes();
-            }
+        if (Page.isSorted(rows)) {
+            return rows;
         }
-        return rows;
+        Encoder out = new Encoder(rows.length());
+        Page.sorted(0, rows).forEach(page -> out.putRaw(page.rows()));
+        return out.bytes();
     }
 }

@@ -2,9 +2,11 @@ package dev.switchyard.core.spill;
 
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Adds up and sorts any number of rows in a few megabytes. Each row is in a numbered group, which stands for its bucket. */
@@ -15,7 +17,7 @@ public final class RowSorter implements AutoCloseable {
 
     private final RowFiles files;
     private final boolean spills;
-    private final Map<Integer, List<Bytes>> buffered = new TreeMap<>();
+    private final Map<Integer, Encoder> buffered = new TreeMap<>();
     private final List<Run> runs = new ArrayList<>();
     private long bufferedBytes;
     private int mergedRuns;
@@ -32,7 +34,7 @@ public final class RowSorter implements AutoCloseable {
 
     public void add(int group, Bytes block) {
         Page.cut(block, BUFFER_BYTES / 2).forEach(piece -> {
-            buffered.computeIfAbsent(group, first -> new ArrayList<>()).add(Bytes.of(piece.copy()));
+            buffered.computeIfAbsent(group, first -> new Encoder(0)).putRaw(piece);
             bufferedBytes += GROUP_BYTES + piece.length();
             if (spills && bufferedBytes >= BUFFER_BYTES) {
                 spill();
@@ -60,8 +62,12 @@ public final class RowSorter implements AutoCloseable {
 
     private Source<Page> sortBuffer() {
         return Source.<Integer>of(List.copyOf(buffered.keySet())).flatMap(group -> {
+            Bytes rows = Objects.requireNonNull(buffered.get(group)).bytes();
+            if (Page.isSorted(rows)) { // As a large bucket's come.
+                return Page.cut(rows, Page.BYTES).map(piece -> new Page(group, piece, true));
+            }
             RowTable sums = new RowTable();
-            buffered.getOrDefault(group, List.of()).forEach(sums::addAll);
+            sums.addAll(rows);
             return Source.of(Page.sorted(group, sums.encode()));
         });
     }

@@ -51,6 +51,7 @@ final class LedgerMachine implements ReplicatedMachine {
             Readers readers,
             RemoteLedger root,
             LedgerMemory memory,
+            PagedReplies pages,
             Consumer<LedgerMachine> onClose) {}
 
     /** It has passed its barrier, so any later state is a linearizable answer. */
@@ -300,7 +301,8 @@ final class LedgerMachine implements ReplicatedMachine {
         if (open != null) {
             open.state.limitMemory(node.memory.shareBytes());
             node.memory.report(group, open.space.usage());
-            open.files.sweep();
+            DiskRowFiles files = open.files;
+            node.readers.bulk().execute(() -> files.sweep(node.pages.oldestMs()));
         }
         LedgerLeader current = leader;
         if (current != null) {

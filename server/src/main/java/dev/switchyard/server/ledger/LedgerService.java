@@ -73,7 +73,7 @@ public final class LedgerService {
     public ReplicatedMachine machine(GroupId group, Replica replica, ClusterLink link) {
         Path folder = data.resolve(group.isLedgerShard() ? "sealed-" + group.shard() : "sealed");
         LedgerMachine.Shared node = new LedgerMachine.Shared(
-                charter, link, readers, root, memory, closed -> machines.remove(group, closed));
+                charter, link, readers, root, memory, pages, closed -> machines.remove(group, closed));
         LedgerMachine created = new LedgerMachine(group, folder, replica, node);
         machines.put(group, created);
         return created;
