@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs Flink on heap, Flink on RocksDB and Switchyard in turn on the same cores. See bench/README.md.
+# Runs Flink on heap and Switchyard in turn on the same cores. See bench/README.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -29,7 +29,6 @@ measure() {
 
 for ((round = 0; round < rounds; round++)); do
   measure "Flink on heap" bench/flink/run.sh heap "${EVENTS:-60000000}"
-  measure "Flink on RocksDB" bench/flink/run.sh rocksdb "${EVENTS:-60000000}"
   measure Switchyard ./switchyard bench --json "${options[@]}"
 done
 

@@ -47,6 +47,14 @@
           <artifactId>flink-connector-kafka</artifactId>
           <version>5.0.0-2.2</version>
         </dependency>
+        <dependency>
+          <groupId>com.fasterxml.jackson.core</groupId>
+          <artifactId>jackson-core</artifactId>
+        </dependency>
+        <dependency>
+          <groupId>com.dynatrace.hash4j</groupId>
+          <artifactId>hash4j</artifactId>
+        </dependency>
       </dependencies>
     </profile>
     <profile>

@@ -1,7 +1,6 @@
 package dev.switchyard.peer;
 
 import dev.switchyard.peer.job.Pipeline;
-import dev.switchyard.peer.job.Usage;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -11,17 +10,20 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** One thread's share of the load: Zipf tenants, random ids, 1% resent and 2% up to 15 minutes late. */
+/** One thread's share of the load: Zipf tenants, random ids, 1% resent and 2% a few seconds late. */
 final class Generator {
     static final int THREADS = 6;
     private static final int OWN_PARTITIONS = Brokers.EVENT_PARTITIONS / THREADS;
     /** An hour closes in the middle of the run. */
     private static final long START_MS =
-            Totals.ORIGIN.plus(Duration.ofMinutes(52)).toEpochMilli();
+            Totals.ORIGIN.plus(Duration.ofSeconds(3570)).toEpochMilli();
 
-    private static final long SPAN_MS = Pipeline.REMEMBER.toMillis();
+    /** Event time passes as it would at 1M events/s. */
+    private static final long EVENTS_A_MS = 1000;
+
+    private static final long MOST_LATE_MS = 13_500;
     private static final int RECORDS_A_TURN = 256;
-    private static final double[] CUMULATIVE_WEIGHTS = new double[Usage.TENANTS];
+    private static final double[] CUMULATIVE_WEIGHTS = new double[CloudEventText.TENANTS];
 
     static {
         Arrays.setAll(CUMULATIVE_WEIGHTS, rank -> 1.0 / (rank + 1));
@@ -52,6 +54,8 @@ final class Generator {
                         256 * 1024,
                         "linger.ms",
                         50,
+                        "compression.type",
+                        System.getenv().getOrDefault("COMPRESSION", "lz4"),
                         "send.buffer.bytes",
                         -1),
                 new ByteArraySerializer(),
@@ -70,7 +74,7 @@ final class Generator {
     void closeEveryWindow() {
         long farAheadMs = START_MS + Duration.ofHours(4).toMillis();
         for (int turn = 0; turn < OWN_PARTITIONS; turn++) {
-            send(turn, Usage.encode(index, turn, Usage.NO_TENANT, farAheadMs, 0));
+            send(turn, CloudEventText.of(0, farAheadMs, 0, random));
         }
         flush();
     }
@@ -88,13 +92,15 @@ final class Generator {
     }
 
     private byte[] newEvent() {
-        int found = Arrays.binarySearch(CUMULATIVE_WEIGHTS, random.nextDouble(CUMULATIVE_WEIGHTS[Usage.TENANTS - 1]));
-        int tenant = found < 0 ? -found - 1 : found;
-        long lateMs = random.nextInt(50) == 0 ? random.nextLong(Pipeline.LATENESS.toMillis()) : 0;
-        long timeMs = START_MS + sent * SPAN_MS / events - lateMs;
-        int value = random.nextInt(1, 1001);
-        expected.add(tenant, timeMs, value);
-        byte[] event = Usage.encode(random.nextLong(), random.nextLong(), tenant, timeMs, value);
+        int found = Arrays.binarySearch(
+                CUMULATIVE_WEIGHTS, random.nextDouble(CUMULATIVE_WEIGHTS[CloudEventText.TENANTS - 1]));
+        int series = (found < 0 ? -found - 1 : found) * CloudEventText.METERS.size()
+                + random.nextInt(CloudEventText.METERS.size());
+        long lateMs = random.nextInt(50) == 0 ? random.nextLong(MOST_LATE_MS) : 0;
+        long timeMs = START_MS + sent * THREADS / EVENTS_A_MS - lateMs;
+        int value = random.nextInt(1, 10_000);
+        expected.add(series, timeMs, value);
+        byte[] event = CloudEventText.of(series, timeMs, value, random);
         recent[(int) (distinct++ % recent.length)] = event;
         return event;
     }

@@ -1,23 +1,22 @@
 package dev.switchyard.peer;
 
 import dev.switchyard.peer.job.Pipeline;
-import dev.switchyard.peer.job.Usage;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The totals that the generator expects, over the two hours that a run touches. */
+/** The totals that the generator expects. */
 final class Totals {
     static final Instant ORIGIN = Instant.parse("2025-01-01T00:00:00Z");
     private static final int FIRST_MINUTE = (int) (ORIGIN.getEpochSecond() / 60);
-    private static final int MINUTES = 120;
+    private static final int MINUTES = 70;
 
-    private final long[] counts = new long[MINUTES * Usage.TENANTS];
+    private final long[] counts = new long[MINUTES * CloudEventText.SERIES];
     private final long[] sums = new long[counts.length];
 
-    record Key(int tenant, int sizeMinutes, int startMinute) {}
+    record Key(int series, int sizeMinutes, int startMinute) {}
 
     record Value(long count, long sum) {
         Value plus(Value other) {
@@ -25,8 +24,8 @@ final class Totals {
         }
     }
 
-    void add(int tenant, long timeMs, int value) {
-        int cell = (int) (timeMs / 60_000 - FIRST_MINUTE) * Usage.TENANTS + tenant;
+    void add(int series, long timeMs, int value) {
+        int cell = (int) (timeMs / 60_000 - FIRST_MINUTE) * CloudEventText.SERIES + series;
         counts[cell]++;
         sums[cell] += value;
     }
@@ -39,9 +38,9 @@ final class Totals {
     Map<Key, Value> byWindow() {
         Map<Key, Value> windows = new HashMap<>();
         IntStream.range(0, counts.length).filter(cell -> counts[cell] > 0).forEach(cell -> {
-            int minute = FIRST_MINUTE + cell / Usage.TENANTS;
+            int minute = FIRST_MINUTE + cell / CloudEventText.SERIES;
             for (int size : Pipeline.WINDOW_MINUTES) {
-                Key key = new Key(cell % Usage.TENANTS, size, minute - minute % size);
+                Key key = new Key(cell % CloudEventText.SERIES, size, minute - minute % size);
                 windows.merge(key, new Value(counts[cell], sums[cell]), Value::plus);
             }
         });

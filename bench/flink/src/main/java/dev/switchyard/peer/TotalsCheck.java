@@ -1,6 +1,7 @@
 package dev.switchyard.peer;
 
 import dev.switchyard.peer.job.Pipeline;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -40,10 +41,10 @@ final class TotalsCheck {
                 var records = consumer.poll(Duration.ofSeconds(1));
                 quiet = records.isEmpty();
                 for (var record : records) {
-                    var key = new Totals.Key(
-                            record.key().getInt(),
-                            record.key().getInt(),
-                            record.key().getInt());
+                    int sizeMinutes = record.key().getInt();
+                    int startMinute = record.key().getInt();
+                    String series = StandardCharsets.UTF_8.decode(record.key()).toString();
+                    var key = new Totals.Key(CloudEventText.series(series), sizeMinutes, startMinute);
                     var value = new Totals.Value(
                             record.value().getLong(), record.value().getLong());
                     if (value.equals(expected.get(key))) {

@@ -1,5 +1,6 @@
 package dev.switchyard.peer.job;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,6 +11,7 @@ import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.types.StringValue;
 
 /**
  * Adds events up by minute before the second shuffle. It empties itself before each checkpoint, so it needs no Flink
@@ -19,11 +21,11 @@ final class Combiner extends AbstractStreamOperator<Partial> implements OneInput
     private static final long MINUTE_MS = 60_000;
     private static final List<AtomicLong> PASSED_BY_SUBTASK = new CopyOnWriteArrayList<>();
 
-    /** Each tenant's count and sum, side by side. */
-    private transient NavigableMap<Long, long[]> minutes;
+    /** Each series' count and sum. */
+    private transient NavigableMap<Long, Map<StringValue, long[]>> minutes;
 
     private transient AtomicLong passed;
-    private transient long[] current;
+    private transient Map<StringValue, long[]> current;
     private long currentMinute = -1;
     private long firstOpenMinute = Long.MIN_VALUE;
 
@@ -41,15 +43,17 @@ final class Combiner extends AbstractStreamOperator<Partial> implements OneInput
     @Override
     public void processElement(StreamRecord<Usage> record) {
         Usage usage = record.getValue();
-        if (usage.tenant == Usage.NO_TENANT) {
-            return;
-        }
         if (usage.timeMs / MINUTE_MS != currentMinute) {
             currentMinute = usage.timeMs / MINUTE_MS;
-            current = minutes.computeIfAbsent(currentMinute, minute -> new long[2 * Usage.TENANTS]);
+            current = minutes.computeIfAbsent(currentMinute, minute -> new HashMap<>());
         }
-        current[2 * usage.tenant]++;
-        current[2 * usage.tenant + 1] += usage.value;
+        long[] total = current.get(usage.series);
+        if (total == null) {
+            total = new long[2];
+            current.put(usage.series.copy(), total);
+        }
+        total[0]++;
+        total[1] += usage.units;
         passed.setRelease(passed.getPlain() + 1);
     }
 
@@ -69,16 +73,14 @@ final class Combiner extends AbstractStreamOperator<Partial> implements OneInput
         emit(minutes);
     }
 
-    private void emit(Map<Long, long[]> due) {
+    private void emit(Map<Long, Map<StringValue, long[]>> due) {
         StreamRecord<Partial> record = new StreamRecord<>(new Partial());
         due.forEach((minute, cells) -> {
             record.setTimestamp(minute * MINUTE_MS);
-            for (int tenant = 0; tenant < Usage.TENANTS; tenant++) {
-                if (cells[2 * tenant] > 0) {
-                    record.getValue().set(tenant, minute.intValue(), cells[2 * tenant], cells[2 * tenant + 1]);
-                    output.collect(record);
-                }
-            }
+            cells.forEach((series, total) -> {
+                record.getValue().set(series, minute.intValue(), total[0], total[1]);
+                output.collect(record);
+            });
         });
         due.clear();
         currentMinute = -1;

@@ -6,35 +6,32 @@ import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
 
 /** The key of de-duplication. */
-public final class Identity extends FixedValue<Identity> implements Comparable<Identity> {
-    private static final Comparator<Identity> ORDER = Comparator.<Identity>comparingLong(id -> id.high)
-            .thenComparingLong(id -> id.low)
-            .thenComparingInt(id -> id.tenant);
+public final class Identity extends SelfWritten<Identity> implements Comparable<Identity> {
+    private static final Comparator<Identity> ORDER =
+            Comparator.<Identity>comparingLong(id -> id.high).thenComparingLong(id -> id.low);
 
     private long high;
     private long low;
-    private int tenant;
 
     public Identity() {}
 
     Identity(Usage usage) {
-        set(usage.idHigh, usage.idLow, usage.tenant);
+        set(usage.idHigh, usage.idLow);
     }
 
-    private void set(long high, long low, int tenant) {
+    private void set(long high, long low) {
         this.high = high;
         this.low = low;
-        this.tenant = tenant;
     }
 
     @Override
     public int getBinaryLength() {
-        return 2 * Long.BYTES + Integer.BYTES;
+        return 2 * Long.BYTES;
     }
 
     @Override
     public void copyTo(Identity target) {
-        target.set(high, low, tenant);
+        target.set(high, low);
     }
 
     @Override
@@ -46,12 +43,11 @@ public final class Identity extends FixedValue<Identity> implements Comparable<I
     public void write(DataOutputView out) throws IOException {
         out.writeLong(high);
         out.writeLong(low);
-        out.writeInt(tenant);
     }
 
     @Override
     public void read(DataInputView in) throws IOException {
-        set(in.readLong(), in.readLong(), in.readInt());
+        set(in.readLong(), in.readLong());
     }
 
     @Override
@@ -61,11 +57,11 @@ public final class Identity extends FixedValue<Identity> implements Comparable<I
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Identity that && high == that.high && low == that.low && tenant == that.tenant;
+        return other instanceof Identity that && high == that.high && low == that.low;
     }
 
     @Override
     public int hashCode() {
-        return 31 * Long.hashCode(high ^ low) + tenant;
+        return (int) low;
     }
 }

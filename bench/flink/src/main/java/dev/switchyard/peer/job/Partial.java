@@ -2,20 +2,22 @@ package dev.switchyard.peer.job;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.apache.flink.api.common.functions.AggregateFunction;
 import org.apache.flink.api.common.serialization.SerializationSchema;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
+import org.apache.flink.types.StringValue;
 
-/** A tenant's count and sum in the window that holds {@code minute}. */
-public final class Partial extends FixedValue<Partial> {
-    int tenant;
+/** A series' count and sum in the window that holds {@code minute}. */
+public final class Partial extends SelfWritten<Partial> {
+    final StringValue series = new StringValue();
     private int minute;
     private long count;
     private long sum;
 
-    Partial set(int tenant, int minute, long count, long sum) {
-        this.tenant = tenant;
+    Partial set(StringValue name, int minute, long count, long sum) {
+        name.copyTo(series);
         this.minute = minute;
         this.count = count;
         this.sum = sum;
@@ -24,21 +26,17 @@ public final class Partial extends FixedValue<Partial> {
 
     byte[] recordKey(int sizeMinutes) {
         int startMinute = minute - minute % sizeMinutes;
-        return ByteBuffer.allocate(3 * Integer.BYTES)
-                .putInt(tenant)
+        byte[] name = series.getValue().getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(2 * Integer.BYTES + name.length)
                 .putInt(sizeMinutes)
                 .putInt(startMinute)
+                .put(name)
                 .array();
     }
 
     @Override
-    public int getBinaryLength() {
-        return 2 * Integer.BYTES + 2 * Long.BYTES;
-    }
-
-    @Override
     public void copyTo(Partial target) {
-        target.set(tenant, minute, count, sum);
+        target.set(series, minute, count, sum);
     }
 
     @Override
@@ -48,7 +46,7 @@ public final class Partial extends FixedValue<Partial> {
 
     @Override
     public void write(DataOutputView out) throws IOException {
-        out.writeInt(tenant);
+        series.write(out);
         out.writeInt(minute);
         out.writeLong(count);
         out.writeLong(sum);
@@ -56,7 +54,10 @@ public final class Partial extends FixedValue<Partial> {
 
     @Override
     public void read(DataInputView in) throws IOException {
-        set(in.readInt(), in.readInt(), in.readLong(), in.readLong());
+        series.read(in);
+        minute = in.readInt();
+        count = in.readLong();
+        sum = in.readLong();
     }
 
     static final class ValueSchema implements SerializationSchema<Partial> {
@@ -77,7 +78,7 @@ public final class Partial extends FixedValue<Partial> {
 
         @Override
         public Partial add(Partial more, Partial total) {
-            return total.set(more.tenant, more.minute, total.count + more.count, total.sum + more.sum);
+            return total.set(more.series, more.minute, total.count + more.count, total.sum + more.sum);
         }
 
         @Override

@@ -15,7 +15,7 @@ import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
 
-/** Switchyard's stock job as a Flink job: de-duplicate, then count and sum by tenant in minutes and hours. */
+/** Switchyard's stock job as a Flink job: de-duplicate, then count and sum by tenant and meter in minutes and hours. */
 public final class Pipeline {
     public static final String EVENTS_TOPIC = "events";
     public static final String TOTALS_TOPIC = "totals";
@@ -34,7 +34,7 @@ public final class Pipeline {
                 .keyBy(Identity::new, new ValueTypeInfo<>(Identity.class))
                 .filter(new Deduplicator())
                 .transform("combine", new ValueTypeInfo<>(Partial.class), new Combiner())
-                .keyBy(partial -> partial.tenant, Types.INT);
+                .keyBy(partial -> partial.series.getValue(), Types.STRING);
         for (int minutes : WINDOW_MINUTES) {
             partials.window(TumblingEventTimeWindows.of(Duration.ofMinutes(minutes)))
                     .allowedLateness(LATENESS)
@@ -49,7 +49,7 @@ public final class Pipeline {
                 .setBootstrapServers(brokers)
                 .setTopics(EVENTS_TOPIC)
                 .setGroupId("peer")
-                .setValueOnlyDeserializer(new Usage.Schema())
+                .setValueOnlyDeserializer(new CloudEventSchema())
                 .setProperty("register.consumer.metrics", "false")
                 .setProperty("max.poll.records", "10000")
                 .setProperty("fetch.min.bytes", "65536")

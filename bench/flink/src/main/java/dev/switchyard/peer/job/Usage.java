@@ -1,52 +1,30 @@
 package dev.switchyard.peer.job;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import org.apache.flink.api.common.serialization.AbstractDeserializationSchema;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
+import org.apache.flink.types.StringValue;
 
-/** An event in 32 bytes: a 128-bit id, a tenant's number, a time and a whole value. */
-public final class Usage extends FixedValue<Usage> {
-    public static final int TENANTS = 40_000;
-    /** Marks an event that only moves the watermark. */
-    public static final int NO_TENANT = -1;
+/** What the job keeps of an event: a 128-bit hash of its identity, its tenant and meter, a time and an amount. */
+public final class Usage extends SelfWritten<Usage> {
+    /** Between the tenant and the meter in a series' name. */
+    public static final char SEPARATOR = '\0';
+    /** Amounts are whole numbers of thousandths. */
+    public static final int DECIMALS = 3;
 
-    private static final int BYTES = 32;
-
+    final StringValue series = new StringValue();
     long idHigh;
     long idLow;
-    int tenant;
     long timeMs;
-    int value;
-
-    public static byte[] encode(long idHigh, long idLow, int tenant, long timeMs, int value) {
-        return ByteBuffer.allocate(BYTES)
-                .putLong(idHigh)
-                .putLong(idLow)
-                .putInt(tenant)
-                .putLong(timeMs)
-                .putInt(value)
-                .array();
-    }
-
-    private Usage set(long idHigh, long idLow, int tenant, long timeMs, int value) {
-        this.idHigh = idHigh;
-        this.idLow = idLow;
-        this.tenant = tenant;
-        this.timeMs = timeMs;
-        this.value = value;
-        return this;
-    }
-
-    @Override
-    public int getBinaryLength() {
-        return BYTES;
-    }
+    long units;
 
     @Override
     public void copyTo(Usage target) {
-        target.set(idHigh, idLow, tenant, timeMs, value);
+        series.copyTo(target.series);
+        target.idHigh = idHigh;
+        target.idLow = idLow;
+        target.timeMs = timeMs;
+        target.units = units;
     }
 
     @Override
@@ -58,21 +36,17 @@ public final class Usage extends FixedValue<Usage> {
     public void write(DataOutputView out) throws IOException {
         out.writeLong(idHigh);
         out.writeLong(idLow);
-        out.writeInt(tenant);
         out.writeLong(timeMs);
-        out.writeInt(value);
+        out.writeLong(units);
+        series.write(out);
     }
 
     @Override
     public void read(DataInputView in) throws IOException {
-        set(in.readLong(), in.readLong(), in.readInt(), in.readLong(), in.readInt());
-    }
-
-    static final class Schema extends AbstractDeserializationSchema<Usage> {
-        @Override
-        public Usage deserialize(byte[] record) {
-            ByteBuffer in = ByteBuffer.wrap(record);
-            return new Usage().set(in.getLong(), in.getLong(), in.getInt(), in.getLong(), in.getInt());
-        }
+        idHigh = in.readLong();
+        idLow = in.readLong();
+        timeMs = in.readLong();
+        units = in.readLong();
+        series.read(in);
     }
 }

@@ -5,11 +5,17 @@ import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
 import org.apache.flink.types.CopyableValue;
 
-/** A record of fixed length that serializes itself, the cheapest kind that Flink has. */
-abstract class FixedValue<T> implements CopyableValue<T> {
+/** A record that serializes itself, the cheapest kind that Flink has. */
+abstract class SelfWritten<T extends SelfWritten<T>> implements CopyableValue<T> {
+    @Override
+    public int getBinaryLength() {
+        return -1;
+    }
+
     @Override
     public void copy(DataInputView source, DataOutputView target) throws IOException {
-        target.write(source, getBinaryLength());
+        read(source);
+        write(target);
     }
 
     T copyInto(T target) {
