@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: "{{ $labels.version }} cannot get past an event, and its windows stay pending."
           action: "switchyard status names the event and the patch command that frees it."
+      - alert: SwitchyardSealingWaits
+        expr: max by (job, version) (switchyard_sealing_waits) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The windows of {{ $labels.version }} cannot seal."
+          action: "switchyard status says why, and names the command that frees them."
       - alert: SwitchyardWorkerLagging
         expr: max by (job, version) (switchyard_worker_lag_seconds{role="owner"}) > 30
         for: 2m

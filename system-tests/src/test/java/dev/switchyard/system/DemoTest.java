@@ -18,9 +18,15 @@ class DemoTest {
                         + result.at("/check/windows_unchecked").asLong())
                 .isZero();
         for (JsonNode owners : result.at("/check/verified")) {
-            assertThat(owners.get("v1").asLong() + owners.get("v2").asLong())
+            assertThat(owners.get("v1").asLong()
+                            + owners.get("v2").asLong()
+                            + owners.path("bad").asLong())
                     .isEqualTo(result.at("/check/events/accepted").asLong());
         }
+        assertThat(result.at("/repair/sum_before").asLong()).isEqualTo(100_000);
+        assertThat(result.at("/repair/sum_after").asLong()).isEqualTo(100);
+        assertThat(result.at("/repair/version_after").asLong())
+                .isGreaterThan(result.at("/repair/version_before").asLong());
         assertThat(result.at("/late/0/events_by_owner").fieldNames())
                 .toIterable()
                 .containsExactly("v1");

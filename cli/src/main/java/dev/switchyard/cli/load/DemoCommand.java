@@ -37,7 +37,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "demo",
         description =
-                "Starts a cluster, loads it, ramps a new version, kills a node, rolls back, proves the totals and stops.")
+                "Starts a cluster, loads it, repairs a bad version, ramps, kills a node, rolls back, proves the totals and stops.")
 public final class DemoCommand implements Subcommand {
     private static final int NODES = 3;
     private static final Settings SETTINGS = Settings.of(List.of(2L, 10L), 30, 10, 1, 3);
@@ -57,7 +57,8 @@ public final class DemoCommand implements Subcommand {
     private record Amendment(
             String window, int accepted, long versionBefore, long versionAfter, Map<String, Long> eventsByOwner) {}
 
-    private record Result(boolean exact, String killed, List<Amendment> late, LoadReport check) {}
+    private record Result(
+            boolean exact, GuardDemo.Repair repair, String killed, List<Amendment> late, LoadReport check) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -71,6 +72,7 @@ public final class DemoCommand implements Subcommand {
             cluster.deploy("v2", SCALE);
             LoadPlan plan = new LoadPlan(new Shape().tenants(TENANTS).decimals(2))
                     .rate(EVENTS_PER_S)
+                    .scale(GuardDemo.VERSION, BigDecimal.ONE)
                     .scale("v2", SCALE);
             Result result;
             try (Load load = Load.start(endpoints, plan)) {
@@ -86,7 +88,9 @@ public final class DemoCommand implements Subcommand {
 
     private Result run(ScratchCluster cluster, Load load) throws InterruptedException {
         say("Sending 20,000 events/s for 1,000 tenants; 1% are resent and 2% are late. v1 owns everything.");
-        watch(load, 4000);
+        GuardDemo guard = new GuardDemo(cluster, SETTINGS.smallestS(), this::say);
+        GuardDemo.Repair repair = guard.run();
+        watch(load, 2000);
         List<Instant> steps = new ArrayList<>();
         for (int percent : STEPS) {
             steps.add(cluster.route(RampSet.of("v2", percent, By.TRAFFIC)));
@@ -109,7 +113,7 @@ public final class DemoCommand implements Subcommand {
             say("  " + load.report().windowsSealed() + " windows sealed and checked");
         }
         LoadReport report = load.finish(Load.Until.SEALED, PATIENCE);
-        return new Result(report.exact(), victim, late, report);
+        return new Result(guard.sealedRight(repair.window()) && report.exact(), repair, victim, late, report);
     }
 
     private Amendment sendLate(ScratchCluster cluster, Load load, String when, Instant time)

@@ -82,7 +82,7 @@ final class ScratchCluster implements AutoCloseable {
         return from;
     }
 
-    private JsonNode run(Command command) {
+    JsonNode run(Command command) {
         for (int attempt = 1; ; attempt++) {
             try {
                 return api().withTimeout(COMMAND_TIMEOUT)

@@ -305,10 +305,7 @@ public final class ControlLeader {
         String recomputed = recomputedBy(request.command());
         Map<String, Long> sealedS = seen == null ? null : seen.sealing().sealedS();
         if (seen != null && recomputed != null) {
-            // Windows that a hold keeps from sealing may have only complete owners.
-            sealedS = seen.sealing()
-                    .holds()
-                    .getOrDefault(recomputed, seen.sealing().sealedS());
+            sealedS = seen.sealing().sealedOf(recomputed);
             if (isRecomputing(recomputed) && new Recomputes(state.timeline, state.settings).hold(recomputed) == null) {
                 objection = recomputed + "'s windows are just being replaced; try again in a moment";
             }

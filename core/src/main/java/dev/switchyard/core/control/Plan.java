@@ -64,11 +64,15 @@ public record Plan(
         return schedule;
     }
 
+    static long watchS(Settings settings) {
+        return TRIAL_WINDOWS * settings.smallestS() + settings.graceS();
+    }
+
     private long holdS(int step, Settings settings) {
         long sizeS = settings.smallestS();
         int gaps = steps.size() - 1;
         if (step == gaps) {
-            return TRIAL_WINDOWS * sizeS + settings.graceS();
+            return watchS(settings);
         }
         long windows = command.overS() / sizeS;
         return sizeS * Math.max(1, windows * (step + 1) / gaps - windows * step / gaps);

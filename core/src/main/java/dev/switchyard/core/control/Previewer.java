@@ -41,9 +41,22 @@ final class Previewer {
             jump(steps, size, fromPercent, settings.windowsS().get(size)).ifPresent(warnings::add);
         }
         Window lastOfBase = Window.containing(settings.largestS(), schedule.get(schedule.size() - 1) - 1);
-        Instant retiresAt = buckets.equals(BucketSet.ALL) ? Words.time(settings.sealsAtS(lastOfBase)) : null;
+        long neededUntilS =
+                Math.max(settings.sealsAtS(lastOfBase), start.allowDiff() ? 0 : guardedUntilS(schedule, settings));
+        Instant retiresAt = buckets.equals(BucketSet.ALL) ? Words.time(neededUntilS) : null;
         return new RampPreview(
                 state.config.base(), start.version(), Words.time(plan.startS()), steps, retiresAt, warnings);
+    }
+
+    /** When the last of the candidate's windows seals that open before the watch ends. */
+    private static long guardedUntilS(List<Long> schedule, Settings settings) {
+        long watchEndsS = schedule.get(schedule.size() - 1) + Plan.watchS(settings) + 1;
+        return settings.windowsS().stream()
+                .map(sizeS -> Window.containing(sizeS, watchEndsS))
+                .filter(last -> last.startS() >= schedule.get(0))
+                .mapToLong(settings::sealsAtS)
+                .max()
+                .orElseThrow();
     }
 
     private static List<RampPreview.Reach> reaches(List<Long> schedule, int step, Settings settings) {

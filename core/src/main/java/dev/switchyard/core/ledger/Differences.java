@@ -186,7 +186,7 @@ public final class Differences {
     private void noteShare(BigDecimal one, BigDecimal other) {
         BigDecimal gap = gap(one, other);
         BigDecimal larger = one.abs().max(other.abs());
-        if (gap.doubleValue() > larger.doubleValue() * largestShare * (1 + ROUNDING)) {
+        if (gap.doubleValue() > larger.doubleValue() * largestShare * (1 - ROUNDING)) {
             largestShare = Math.max(largestShare, share(one, other));
         }
     }

@@ -45,7 +45,7 @@ class PlanTest {
                         .map(step -> step.reaches().get(0).from())
                         .toList());
         assertThat(rig.state.timeline().routing().newest().lanes()).containsExactly(Lane.owner("v2"));
-        assertThat(rig.status().versions().get(0).busyUntil()).isEqualTo(preview.baseRetiresAt());
+        assertThat(rig.status().guards().get(0).until()).isEqualTo(preview.baseRetiresAt());
         assertThat(preview.warnings()).noneMatch(warning -> warning.contains("from 0%"));
     }
 

@@ -10,11 +10,13 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The whole cluster's state as metrics. Every node gives the same ones, so that they outlive any one node. */
 final class ClusterMetrics {
@@ -66,6 +68,15 @@ final class ClusterMetrics {
     }
 
     private void addLanes(Status status) {
+        status.sealingWaits().stream()
+                .map(Status.SealingWait::version)
+                .distinct()
+                .forEach(version -> gauge(
+                        "sealing_waits",
+                        "1 while a version's windows cannot seal, for a guard or a recompute.",
+                        1,
+                        "version",
+                        version));
         for (Status.LaneLag lane : status.lanes()) {
             String[] labels = {"version", lane.version(), "role", lane.role().toString()};
             long stuck = status.stuck().stream()
@@ -128,10 +139,12 @@ final class ClusterMetrics {
                     Durations.format(sizeS));
         }
         Map<String, Comparison> newest = new TreeMap<>();
-        ledger.comparisons().forEach(comparison -> newest.put(comparison.version(), comparison));
+        Stream.concat(ledger.comparisons().stream(), ledger.sealing().comparisons().stream())
+                .sorted(Comparator.comparingLong(Comparison::asOfS))
+                .forEach(comparison -> newest.put(comparison.version(), comparison));
         newest.forEach((version, comparison) -> gauge(
                 "shadow_differing_rows",
-                "Rows that differed in a version's last shadow window.",
+                "Rows that differed in a version's last compared window.",
                 comparison.differing(),
                 "version",
                 version));

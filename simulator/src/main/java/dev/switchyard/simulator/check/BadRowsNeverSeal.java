@@ -22,7 +22,7 @@ final class BadRowsNeverSeal {
         Epoch epoch = decisions.epochOf(header.window());
         GuardTerms guard = decisions.builds.guardOf(epoch);
         Map<String, String> base = guard == null ? null : decisions.builds.lifelong(guard.base());
-        if (!header.sealed() || guard == null || base == null) {
+        if (!header.sealed() || guard == null || base == null || guard.tolerancePercent() > 0) {
             return;
         }
         Map<Expected.Series, Expected.Sum> right = Expected.shown(expected.rows(

@@ -21,11 +21,12 @@ export function alertsOf(status) {
   return [
     status.degraded && alertBox("bad", "This view may be old", status.degraded),
     status.ledger_full && alertBox("bad", "The ledger is full", status.ledger_full),
-    ...(status.stuck ?? []).slice(0, 3).map(({ version, shadow, node, event, fix }) => alertBox(
+    ...(status.stuck ?? []).slice(0, 3).map(({ version, shadow, role, node, event, fix }) => alertBox(
       shadow ? "warn" : "bad",
-      `${version}${shadow ? " (shadow)" : ""} is stuck${event.id ? ` in partition ${event.partition}` : ""} on ${node}`,
+      `${version}${shadow ? ` (${role})` : ""} is stuck${event.id ? ` in partition ${event.partition}` : ""} on ${node}`,
       (event.id ? `Event ${event.id} from ${event.source}, tenant ${event.tenant}, meter ${event.meter}: ` : "") + event.error,
       el("code", fix))),
+    ...(status.sealing_waits ?? []).map(({ version, reason }) => alertBox("warn", `Sealing waits for ${version}`, reason)),
     ...(status.waiting ?? []).map(({ node, groups, waiting_for: peers, advice }) =>
       alertBox("warn", `${plural(groups.length, "replica")} on ${node} waiting for ${peers.join(", ")}`, advice)),
   ];
