@@ -191,6 +191,25 @@ MISTAKES = {
     "a recompute drops what the owner has added since": [
         ("Replacements", "rows.takeAll(later);", "later.discard();"),
     ],
+    "the ledger takes a backfill that is offered again": [
+        ("AdjustmentBook", "if (!restating && basis.from() <= cursor(basis.partition()))", "if (false)"),
+    ],
+    "the log is trimmed past a backfill that the ledger lacks": [
+        ("PartitionState", "|| unrecorded.floor(point.index()) != null", ""),
+    ],
+    "a follower does not remember backfilled identities": [
+        ("PartitionState", "BlockReader.alone(batch.backfill().events()).fingerprintAll(key, scratch);", ""),
+    ],
+    "an event that may have counted is backfilled": [
+        ("Admission", "if (codes[i] == Verdict.TOO_LATE.code()) { codes[i] = verdict.code();",
+         "if (Verdict.of(codes[i]) == Verdict.TOO_LATE) { codes[i] = verdict.code();"),
+    ],
+    "a backfill goes to today's owner": [
+        ("BackfillStep", "deployed.contains(owned.owner) ? owned.owner : baseOf(all, deployed)", "baseOf(all, deployed)"),
+    ],
+    "a guarded window's backfill is not compared": [
+        ("BackfillStep", "if (found.forbidden() == 0)", "if (true)"),
+    ],
     "a version retires by log time alone": [
         ("Tenure", "if (ledger == null ||", "if (endsAtS > 0) { return null; } if (ledger == null ||"),
     ],

@@ -67,14 +67,18 @@ final class Client {
 
     /** Sends each event until its verdict is not "unknown". */
     void send(List<Usage> events, BiConsumer<Usage, Verdict> judged) {
+        send(events, false, judged);
+    }
+
+    void send(List<Usage> events, boolean backfill, BiConsumer<Usage, Verdict> judged) {
         unanswered += events.size();
         events.forEach(referee.events::sent);
         events.stream()
                 .collect(Collectors.groupingBy(this::partitionOf, TreeMap::new, Collectors.toList()))
-                .forEach((partition, run) -> submit(partition, run, judged));
+                .forEach((partition, run) -> submit(partition, run, backfill, judged));
     }
 
-    private void submit(int partition, List<Usage> run, BiConsumer<Usage, Verdict> judged) {
+    private void submit(int partition, List<Usage> run, boolean backfill, BiConsumer<Usage, Verdict> judged) {
         Consumer<Verdicts> answered = verdicts -> {
             List<Usage> again = new ArrayList<>();
             for (int i = 0; i < run.size(); i++) {
@@ -86,13 +90,13 @@ final class Client {
                 }
             }
             if (!again.isEmpty()) {
-                machine.after(cluster.world.between(1, 6) * RETRY_MS, () -> submit(partition, again, judged));
+                machine.after(cluster.world.between(1, 6) * RETRY_MS, () -> submit(partition, again, backfill, judged));
             }
         };
         cluster.callLeader(
                 machine,
                 cluster.partitions.get(partition),
-                (leader, reply) -> leader.submit(Usage.encode(run), verdicts -> {
+                (leader, reply) -> leader.submit(Usage.encode(run), backfill, verdicts -> {
                     referee.judged(run, verdicts);
                     reply.accept(verdicts);
                 }),

@@ -44,6 +44,10 @@ final class Recovery {
             return referee.events.windows().stream().allMatch(referee.ledger().reads()::isSealed);
         });
 
+        await("backfills to become adjustments", () -> {
+            patchFailingVersions();
+            return referee.adjustments.areAllRecorded();
+        });
         replicasAgree();
     }
 

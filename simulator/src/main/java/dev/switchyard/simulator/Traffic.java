@@ -29,6 +29,7 @@ final class Traffic {
     private final Client client;
     private final int tenants;
     private final List<Usage> sent = new ArrayList<>();
+    private boolean backfilling;
 
     Traffic(World world, Settings settings, Client client) {
         this.world = world;
@@ -43,10 +44,11 @@ final class Traffic {
     }
 
     private void send() {
+        backfilling = world.chance(0.25);
         List<Usage> batch = Stream.generate(this::next)
                 .limit(world.between(1, 4 + settings.logs()))
                 .toList();
-        client.send(batch, (event, verdict) -> {});
+        client.send(batch, backfilling, (event, verdict) -> {});
     }
 
     private Usage next() {
@@ -77,6 +79,9 @@ final class Traffic {
 
     private long timeNanos() {
         long nowS = world.realMs() / 1000;
+        if (backfilling && world.chance(0.5)) {
+            return (nowS - settings.latenessS()) * SECOND - world.random.nextLong(world.oneOf(List.of(3, 60)) * SECOND);
+        }
         return switch (world.between(0, 9)) {
             case 0, 1 -> world.realMs() * 1_000_000 - world.random.nextLong((settings.latenessS() + 2) * SECOND);
             case 2, 3 -> world.realMs() * 1_000_000 + world.random.nextLong((settings.maxFutureS() + 2) * SECOND);

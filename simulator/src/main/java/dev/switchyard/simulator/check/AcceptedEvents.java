@@ -22,7 +22,9 @@ import java.util.stream.Stream;
  */
 public final class AcceptedEvents {
     /** {@code served} counts the partition's batches with ticks so far, which leaves out jumps and backlogs. */
-    record Acceptance(Usage event, int partition, long loggedAtS, long served) {}
+    record Acceptance(Usage event, int partition, long loggedAtS, long served, boolean backfilled) {}
+
+    record Backfilled(Usage event, int partition, long index) {}
 
     private static final class Partition {
         Dictionary names = Dictionary.empty();
@@ -38,6 +40,7 @@ public final class AcceptedEvents {
     private final Map<Usage.Identity, List<Usage>> sent = new HashMap<>();
     private final Map<Usage.Identity, List<Acceptance>> byIdentity = new HashMap<>();
     private final Map<Window, List<Acceptance>> byWindow = new TreeMap<>();
+    private final List<Backfilled> backfilled = new ArrayList<>();
 
     AcceptedEvents(Settings settings) {
         this.settings = settings;
@@ -58,8 +61,9 @@ public final class AcceptedEvents {
         } else if (batch.barrier() == partition.barrier && batch.number() == partition.nextBatch) {
             partition.nextBatch++;
             partition.names = partition.names.with(batch.events());
-            accept(number, new BlockReader(batch.events(), partition.names), listener);
-            batch.parked().forEach(run -> accept(number, BlockReader.alone(run.events()), listener));
+            accept(number, new BlockReader(batch.events(), partition.names), false, listener);
+            batch.parked().forEach(run -> accept(number, BlockReader.alone(run.events()), false, listener));
+            accept(number, BlockReader.alone(batch.backfill().events()), true, listener);
             Advance advance = batch.advance();
             if (advance != null && advance.lastS() > partition.timeS) {
                 partition.timeS = advance.lastS();
@@ -68,7 +72,7 @@ public final class AcceptedEvents {
         }
     }
 
-    private void accept(int partition, BlockReader logged, Consumer<Acceptance> listener) {
+    private void accept(int partition, BlockReader logged, boolean late, Consumer<Acceptance> listener) {
         while (logged.next()) {
             var identity = new Usage.Identity(logged.tenant(), logged.meter(), logged.source(), logged.id());
             Usage event = sent.getOrDefault(identity, List.of()).stream()
@@ -76,14 +80,23 @@ public final class AcceptedEvents {
                             each.matches(logged.timeNanos(), logged.value().toBigDecimal()))
                     .findAny()
                     .orElseThrow(() -> new Violation("the log holds " + identity + " as nobody sent it"));
-            Acceptance acceptance = new Acceptance(event, partition, timeS(partition), served(partition));
+            Acceptance acceptance = new Acceptance(event, partition, timeS(partition), served(partition), late);
             listener.accept(acceptance);
             byIdentity.computeIfAbsent(identity, key -> new ArrayList<>()).add(acceptance);
+            if (late) {
+                backfilled.add(new Backfilled(event, partition, partitions.get(partition).index));
+                continue;
+            }
             for (long sizeS : settings.windowsS()) {
                 Window window = new Window(sizeS, event.timeS() / sizeS * sizeS);
                 byWindow.computeIfAbsent(window, key -> new ArrayList<>()).add(acceptance);
             }
         }
+    }
+
+    /** Those that came too late for their windows, in the order of each partition's log. */
+    List<Backfilled> backfilled() {
+        return backfilled;
     }
 
     List<Acceptance> of(Usage.Identity identity) {

@@ -22,9 +22,10 @@ final class EventsCountOnce {
         Usage event = next.event();
         for (AcceptedEvents.Acceptance earlier : events.of(event.identity())) {
             Violation.unless(!isRemembered(earlier, next.loggedAtS()), "accepted twice: %s and %s", earlier, next);
+            Violation.unless(earlier.event().timeNanos() != event.timeNanos() || !(next.backfilled() || earlier.backfilled()), "billed twice: %s and %s", earlier, next);
         }
         Violation.unless(
-                !isLate(event, next.loggedAtS()) && !isEarly(event, next.loggedAtS()),
+                isLate(event, next.loggedAtS()) == next.backfilled() && !isEarly(event, next.loggedAtS()),
                 "accepted out of time: %s",
                 next);
     }
@@ -32,16 +33,15 @@ final class EventsCountOnce {
     void answered(Usage event, Verdict verdict, long loggedAtS) {
         List<AcceptedEvents.Acceptance> known = events.of(event.identity());
         boolean holds = switch (verdict) {
-            case ACCEPTED ->
+            case ACCEPTED, ADJUSTED ->
                 known.stream()
-                        .anyMatch(each -> each.loggedAtS() == loggedAtS
+                        .anyMatch(each -> each.loggedAtS() == loggedAtS && each.backfilled() == (verdict == Verdict.ADJUSTED)
                                 && each.event().matches(event.timeNanos(), event.valueOrZero())
                                 && acknowledged.add(each));
             case DUPLICATE -> !known.isEmpty();
             case TOO_LATE -> isLate(event, loggedAtS) && mayBeForgotten(known, loggedAtS);
             case TOO_EARLY -> isEarly(event, loggedAtS) && mayBeForgotten(known, loggedAtS);
             case INVALID -> event.identity().tenant().isEmpty();
-            case ADJUSTED -> false;
             case UNKNOWN -> true;
         };
         Violation.unless(holds, "%s at %d for %s, but the log has %s", verdict, loggedAtS, event, known);

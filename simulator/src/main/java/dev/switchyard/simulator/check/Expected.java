@@ -1,5 +1,6 @@
 package dev.switchyard.simulator.check;
 
+import java.util.List;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.job.Aggregate;
@@ -93,6 +94,14 @@ final class Expected {
                     .forEach((series, sum) ->
                             rows.merge(series, sum, (one, other) -> one.plus(other, series.aggregate)));
         }
+        return rows;
+    }
+
+    /** What a build with these settings makes of some events. */
+    static Map<Series, Sum> rowsOf(List<Usage> usage, Map<String, String> settings) {
+        Map<Series, Sum> rows = new HashMap<>();
+        usage.forEach(event -> bill(event, settings)
+                .forEach((series, sum) -> rows.merge(series, sum, (one, other) -> one.plus(other, series.aggregate))));
         return rows;
     }
 

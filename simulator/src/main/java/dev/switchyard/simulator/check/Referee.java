@@ -42,6 +42,7 @@ public final class Referee {
     public final AcceptedEvents events;
     public final Decisions decisions;
 
+    public final AdjustmentsAreExact adjustments;
     private final World world;
     private final Settings settings;
     private final Map<GroupId, LedgerState> ledgers = new TreeMap<>();
@@ -67,6 +68,7 @@ public final class Referee {
         Expected expected = new Expected(events, decisions);
         certain = new TooLateIsCertain(events);
         countOnce = new EventsCountOnce(settings, events);
+        adjustments = new AdjustmentsAreExact(settings, events, decisions);
         exact = new FinalIsExact(settings, events, decisions);
         versions = new VersionsOnlyRise(settings, decisions, expected);
         guarded = new BadRowsNeverSeal(decisions, expected);
@@ -99,6 +101,7 @@ public final class Referee {
         } else {
             noteHolds(group, entry);
             ledger(group).apply(entry);
+            LedgerEntry.decode(entry).adjustments().forEach(slice -> adjustments.offered(slice, ledger.timeS()));
             followChanges();
         }
     }
@@ -125,6 +128,7 @@ public final class Referee {
         Violation.unless(timeS * 1000 <= world.realMs(), "a wrong clock moved log time to %d", timeS);
         if (!(change instanceof Change.Tick)) {
             commands.decided();
+            adjustments.decided();
         }
     }
 
@@ -201,6 +205,7 @@ public final class Referee {
     public void checkEverything(GroupId group, LedgerReads replica) {
         Function<GroupId, LedgerReads> groups =
                 each -> each.equals(group) ? replica : ledger(each).reads();
+        adjustments.checkHeldBy(groups.apply(GroupId.LEDGER));
         events.windows().forEach(window -> check(null, view(window, groups), null));
         groups.apply(GroupId.LEDGER).summary().comparisons().forEach(shadows::compared);
     }

@@ -101,6 +101,10 @@ public final class Node {
         return deadWorkers.contains(version) ? null : builds.get(version);
     }
 
+    Set<String> deployed() {
+        return builds.keySet();
+    }
+
     void onTimeline(Runnable reader) {
         timelineReaders.add(reader);
     }

@@ -40,6 +40,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private MemoryIdentities identities;
     private PartitionState state;
     private @Nullable PartitionLeader leader;
+    private @Nullable BackfillHost backfills;
     private long timerAtMs = Long.MAX_VALUE;
     private boolean replayAll;
 
@@ -59,6 +60,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     @Override
     protected void restore(@Nullable Snapshot snapshot, boolean ownDisk) {
         leader = null;
+        endBackfills();
         runs.clear();
         timerAtMs = Long.MAX_VALUE;
         MemoryIdentities stored = snapshot == null ? new MemoryIdentities(world) : snapshot.identities;
@@ -77,6 +79,9 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     protected void apply(long index, Bytes entry) {
         state.apply(index, entry);
         runs.values().forEach(WorkerRun::wake);
+        if (backfills != null) {
+            backfills.poll();
+        }
         poll();
         Checkpoint point = state.takeTrimPoint(2 * settings.flushS());
         if (point != null) {
@@ -93,6 +98,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
                     poll();
                 }),
                 world.random.nextLong());
+        backfills = new BackfillHost(node, this, state, leader);
         sender.subscribe(partition, this);
         poll();
     }
@@ -100,15 +106,25 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     @Override
     protected void follow() {
         leader = null;
+        endBackfills();
         sender.unsubscribe(partition);
         runs.values().forEach(WorkerRun::close);
         runs.clear();
         state.follow();
     }
 
-    public void submit(Bytes events, Consumer<Verdicts> reply) {
+    private void endBackfills() {
+        if (backfills != null) {
+            backfills.close();
+            backfills = null;
+        }
+    }
+
+    public void submit(Bytes events, boolean backfill, Consumer<Verdicts> reply) {
         if (leader == null) {
             reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+        } else if (backfill) {
+            searchFor(leader, leader.backfill(events, machine.wallMs(), world.nowMs(), reply));
         } else {
             searchFor(leader, leader.submit(events, machine.wallMs(), world.nowMs(), reply));
         }

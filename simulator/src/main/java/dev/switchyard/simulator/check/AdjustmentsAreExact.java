@@ -1,0 +1,163 @@
+package dev.switchyard.simulator.check;
+
+import dev.switchyard.core.adjustment.Adjustment;
+import dev.switchyard.core.adjustment.AdjustmentBook;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.job.Aggregate;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import dev.switchyard.core.control.Config;
+import dev.switchyard.protocol.Durations;
+import dev.switchyard.core.timeline.GuardTerms;
+import java.util.HashMap;
+import java.util.HashSet;
+import dev.switchyard.core.ledger.LedgerReads;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import dev.switchyard.simulator.node.MemorySealedStore;
+import java.util.Objects;
+import dev.switchyard.protocol.Partitioner;
+import java.util.function.Predicate;
+import java.util.Set;
+import dev.switchyard.protocol.Settings;
+import java.util.stream.Stream;
+import dev.switchyard.protocol.Window;
+
+/**
+ * Every backfilled event is in the adjustments of each window size exactly once, as a version that may bill it computes
+ * it, and no adjustment comes from anything else. It follows the ledger's log a slice at a time, with a book of its own.
+ */
+public final class AdjustmentsAreExact {
+    private record Cell(Window window, String tenant) {}
+
+    private final Settings settings;
+    private final AcceptedEvents events;
+    private final Decisions decisions;
+    private final AdjustmentBook book = new AdjustmentBook(new MemorySealedStore().adjustments());
+    private final Set<AcceptedEvents.Backfilled> billed = new HashSet<>();
+
+    /** A patch can change what a version computes, and a node may not have heard of it yet. */
+    private final Map<String, Set<Map<String, String>>> builds = new HashMap<>();
+
+    private final Set<String> bases = new HashSet<>();
+
+    AdjustmentsAreExact(Settings settings, AcceptedEvents events, Decisions decisions) {
+        this.settings = settings;
+        this.events = events;
+        this.decisions = decisions;
+        decided();
+    }
+
+    void decided() {
+        Config config = decisions.state().config();
+        config.versions()
+                .forEach(version -> builds.computeIfAbsent(version.name(), name -> new HashSet<>())
+                        .add(version.build().settings()));
+        Set<String> owners = decisions.state().timeline().routing().newest().owners().keySet();
+        if (owners.size() == 1) {
+            bases.addAll(owners);
+        }
+    }
+
+    void offered(AdjustmentSlice slice, long timeS) {
+        int partition = slice.basis().partition();
+        long before = book.view().newest();
+        book.take(slice, timeS, 0);
+        Map<Cell, List<Adjustment>> made = book.view().page(before, null, Integer.MAX_VALUE).adjustments().stream()
+                .collect(Collectors.groupingBy(each -> new Cell(
+                        new Window(Durations.parseSeconds(each.window()), each.start().getEpochSecond()), each.tenant())));
+        newlyCovered(partition).forEach((cell, usage) -> check(cell, usage, Objects.requireNonNullElse(made.remove(cell), List.of())));
+        Violation.unless(made.isEmpty(), "adjustments with no new event behind them: %s", made.values());
+    }
+
+    private Map<Cell, List<Usage>> newlyCovered(int partition) {
+        Map<Cell, List<Usage>> cells = new LinkedHashMap<>();
+        long cursor = book.cursor(partition);
+        for (AcceptedEvents.Backfilled each : events.backfilled()) {
+            if (each.partition() == partition && each.index() <= cursor && billed.add(each)) {
+                for (long sizeS : settings.windowsS()) {
+                    Cell cell = new Cell(Window.containing(sizeS, each.event().timeS()), each.event().identity().tenant());
+                    cells.computeIfAbsent(cell, added -> new ArrayList<>()).add(each.event());
+                }
+            }
+        }
+        return cells;
+    }
+
+    private void check(Cell cell, List<Usage> usage, List<Adjustment> made) {
+        String owner = decisions.epochOf(cell.window).owner(Partitioner.bucket(cell.tenant));
+        Set<String> deployed = decisions.state().config().builds().keySet();
+        Set<String> billers = new HashSet<>(deployed.contains(owner) ? Set.of() : bases);
+        billers.add(owner);
+        GuardTerms guard = decisions.epochOf(cell.window).guard();
+        if (guard != null && guard.candidate().equals(owner)) {
+            billers.add(guard.base());
+        }
+        Map<Expected.Series, Expected.Sum> rows = new HashMap<>();
+        for (Adjustment each : made) {
+            Violation.unless(billers.contains(each.version()), "%s owns the window of %s", owner, each);
+            Violation.unless(rows.put(seriesOf(each), sumOf(each)) == null, "%s was recorded twice", each);
+        }
+        Violation.unless(isBilledBy(billers, usage, rows), "%s are not what %s make of %s", made, billers, usage);
+        boolean mustMatch = guard != null
+                && guard.equals(decisions.state().timeline().routing().guardOf(cell.window.startS()))
+                && guard.candidate().equals(owner)
+                && guard.tolerancePercent() == 0
+                && deployed.containsAll(Set.of(owner, guard.base()));
+        if (guard != null && mustMatch) {
+            Predicate<Expected.Series> guarded = series -> !guard.expectDiff().contains(series.meter());
+            Violation.unless(
+                    resultsOf(Set.of(guard.base()), usage).anyMatch(right -> agree(right, rows, guarded)),
+                    "%s differ from the base's in a guarded window",
+                    made);
+        }
+    }
+
+    /** Under a guard, the meters that may differ can come from one version and the others from another. */
+    private boolean isBilledBy(Set<String> billers, List<Usage> usage, Map<Expected.Series, Expected.Sum> rows) {
+        List<Map<Expected.Series, Expected.Sum>> results = resultsOf(billers, usage).toList();
+        return Stream.concat(Stream.of(rows), results.stream())
+                .flatMap(each -> each.keySet().stream())
+                .allMatch(series -> results.stream().anyMatch(right -> agree(right, rows, series::equals)));
+    }
+
+    private Stream<Map<Expected.Series, Expected.Sum>> resultsOf(Set<String> versions, List<Usage> usage) {
+        return versions.stream()
+                .flatMap(version -> builds.getOrDefault(version, Set.of()).stream())
+                .map(build -> Expected.shown(Expected.rowsOf(usage, build)));
+    }
+
+    private static boolean agree(
+            Map<Expected.Series, Expected.Sum> one, Map<Expected.Series, Expected.Sum> other, Predicate<Expected.Series> which) {
+        return Stream.concat(one.keySet().stream(), other.keySet().stream())
+                .filter(which)
+                .allMatch(series -> Objects.equals(one.get(series), other.get(series)));
+    }
+
+    private static Expected.Series seriesOf(Adjustment each) {
+        String aggregate = Objects.requireNonNullElse(each.aggregate(), "sum");
+        return new Expected.Series(
+                each.tenant(),
+                each.meter(),
+                Aggregate.valueOf(aggregate.toUpperCase(Locale.ROOT)),
+                Objects.requireNonNullElse(each.dimensions(), Map.of()),
+                null);
+    }
+
+    private static Expected.Sum sumOf(Adjustment each) {
+        return new Expected.Sum(each.count(), each.withoutValue(), each.aggregate() == null ? each.sum() : each.value(), 0);
+    }
+
+    public boolean areAllRecorded() {
+        return billed.size() == events.backfilled().size();
+    }
+
+    /** A replica that has applied the whole log holds the same adjustments, at the same positions. */
+    void checkHeldBy(LedgerReads replica) {
+        Violation.unless(
+                replica.adjustments().page(0, null, Integer.MAX_VALUE).equals(book.view().page(0, null, Integer.MAX_VALUE)),
+                "a replica's adjustments differ from the log's");
+    }
+}

@@ -1,0 +1,140 @@
+package dev.switchyard.simulator.node;
+
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import java.util.ArrayList;
+import dev.switchyard.core.backfill.BackfillRun;
+import dev.switchyard.core.backfill.Backfiller;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.CommitCheck;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.worker.Computation;
+import java.util.function.Consumer;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.job.Job;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import dev.switchyard.core.ledger.Offer;
+import dev.switchyard.core.partition.PartitionLeader;
+import dev.switchyard.core.partition.PartitionState;
+import java.util.Set;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.simulator.world.World;
+
+/** Runs a leading partition's {@link Backfiller}, with workers that may be dead and slices of any size. */
+final class BackfillHost implements Backfiller.Host {
+    private final Node node;
+    private final World world;
+    private final PartitionReplica source;
+    private final PartitionState state;
+    private final PartitionLeader leader;
+    private final Backfiller backfiller;
+    private boolean over;
+
+    BackfillHost(Node node, PartitionReplica source, PartitionState state, PartitionLeader leader) {
+        this.node = node;
+        this.source = source;
+        this.state = state;
+        this.leader = leader;
+        world = node.machine.world;
+        int sliceBytes = world.oneOf(List.of(150, AdjustmentSlice.MAX_BYTES));
+        backfiller = new Backfiller(node.cluster.charter.settings(), source.log.group.value(), sliceBytes, this);
+    }
+
+    void poll() {
+        if (!over) {
+            backfiller.poll(state, world.nowMs());
+        }
+    }
+
+    /** A step that has begun goes on, as on a node that has not noticed. */
+    void close() {
+        over = true;
+    }
+
+    @Override
+    public Timeline timeline() {
+        return node.timeline();
+    }
+
+    @Override
+    public Set<String> deployed() {
+        return node.deployed();
+    }
+
+    @Override
+    public long newAttempt() {
+        return world.random.nextLong();
+    }
+
+    @Override
+    public void read(long index, Consumer<Bytes> entry, Runnable failed) {
+        node.machine.after(world.hopMs(), () -> {
+            if (index > source.trimmedIndex()) {
+                entry.accept(source.log.get(index));
+            } else {
+                failed.run();
+            }
+        });
+    }
+
+    @Override
+    public void compute(BackfillRun run, Consumer<List<Commit.Block>> rows, Runnable failed) {
+        node.machine.after(world.chance(0.9) ? world.hopMs() : world.between(0, 4000), () -> {
+            Build build = node.build(run.version());
+            List<Commit.Block> blocks = build == null ? null : rowsOf(run, build);
+            if (blocks == null) {
+                failed.run();
+            } else {
+                rows.accept(blocks);
+            }
+        });
+    }
+
+    /** Null if the job fails. */
+    private @Nullable List<Commit.Block> rowsOf(BackfillRun run, Build build) {
+        Job job = new BillingJob();
+        job.configure(build.settings());
+        List<Commit.Block> blocks = new ArrayList<>();
+        CommitCheck check = new CommitCheck(node.cluster.charter.settings(), run.task(), build.id());
+        Computation computation = new Computation(
+                node.cluster.charter.settings(),
+                run.task(),
+                run.from(),
+                job,
+                build.id(),
+                Computation.CHUNK_BYTES,
+                chunk -> {
+ Encoder sent = new Encoder();
+ chunk.write(sent);
+ blocks.addAll(check.next(sent.bytes()).blocks());
+});
+        try {
+            for (int index = 0; index < run.entries().size(); index++) {
+                computation.apply(index, run.entries().get(index));
+            }
+            return blocks;
+        } catch (BillingJob.Bug bug) {
+            return null;
+        }
+    }
+
+    @Override
+    public void offer(AdjustmentSlice slice, LongConsumer cursor, Runnable failed) {
+        node.cluster.askLedger(
+                node.machine,
+                GroupId.LEDGER,
+                new LedgerReplica.Question<>(
+                        Offer.of(slice), reads -> false, reads -> reads.backfillCursor(slice.basis().partition())),
+                cursor::accept,
+                failed);
+    }
+
+    @Override
+    public void recorded(long index) {
+        leader.recordedBackfills(index);
+        poll();
+    }
+}
