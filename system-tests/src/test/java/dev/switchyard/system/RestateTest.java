@@ -86,8 +86,7 @@ class RestateTest {
     @Test
     @Order(2)
     void restatingThroughEveryNodeWhileABackfillArrivesCountsEachEventOnce() throws Exception {
-        Window large =
-                Window.containing(10, Instant.parse("2020-01-01T00:00:00Z").getEpochSecond());
+        Window large = Window.containing(10, Instant.now().getEpochSecond() - 3600);
         String path = "/v1/restate?from=" + start(large) + "&to=" + end(large) + "&with=bad";
         ExecutorService threads = Executors.newCachedThreadPool();
         AtomicBoolean arriving = new AtomicBoolean(true);

@@ -3,27 +3,27 @@ package dev.switchyard.simulator.check;
 import dev.switchyard.core.adjustment.Adjustment;
 import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.job.Aggregate;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import dev.switchyard.core.control.Config;
-import dev.switchyard.protocol.Durations;
+import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.node.MemorySealedStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.switchyard.core.ledger.LedgerReads;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import dev.switchyard.simulator.node.MemorySealedStore;
 import java.util.Objects;
-import dev.switchyard.protocol.Partitioner;
-import java.util.function.Predicate;
 import java.util.Set;
-import dev.switchyard.protocol.Settings;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.switchyard.protocol.Window;
 
 /**
  * Every backfilled event is in the adjustments of each window size exactly once, as a version that may bill it computes
@@ -55,7 +55,8 @@ public final class AdjustmentsAreExact {
         config.versions()
                 .forEach(version -> builds.computeIfAbsent(version.name(), name -> new HashSet<>())
                         .add(version.build().settings()));
-        Set<String> owners = decisions.state().timeline().routing().newest().owners().keySet();
+        Set<String> owners =
+                decisions.state().timeline().routing().newest().owners().keySet();
         if (owners.size() == 1) {
             bases.addAll(owners);
         }
@@ -67,8 +68,12 @@ public final class AdjustmentsAreExact {
         book.take(slice, timeS, 0);
         Map<Cell, List<Adjustment>> made = book.view().page(before, null, Integer.MAX_VALUE).adjustments().stream()
                 .collect(Collectors.groupingBy(each -> new Cell(
-                        new Window(Durations.parseSeconds(each.window()), each.start().getEpochSecond()), each.tenant())));
-        newlyCovered(partition).forEach((cell, usage) -> check(cell, usage, Objects.requireNonNullElse(made.remove(cell), List.of())));
+                        new Window(
+                                Durations.parseSeconds(each.window()),
+                                each.start().getEpochSecond()),
+                        each.tenant())));
+        newlyCovered(partition)
+                .forEach((cell, usage) -> check(cell, usage, Objects.requireNonNullElse(made.remove(cell), List.of())));
         Violation.unless(made.isEmpty(), "adjustments with no new event behind them: %s", made.values());
     }
 
@@ -78,7 +83,9 @@ public final class AdjustmentsAreExact {
         for (AcceptedEvents.Backfilled each : events.backfilled()) {
             if (each.partition() == partition && each.index() <= cursor && billed.add(each)) {
                 for (long sizeS : settings.windowsS()) {
-                    Cell cell = new Cell(Window.containing(sizeS, each.event().timeS()), each.event().identity().tenant());
+                    Cell cell = new Cell(
+                            Window.containing(sizeS, each.event().timeS()),
+                            each.event().identity().tenant());
                     cells.computeIfAbsent(cell, added -> new ArrayList<>()).add(each.event());
                 }
             }
@@ -117,7 +124,8 @@ public final class AdjustmentsAreExact {
 
     /** Under a guard, the meters that may differ can come from one version and the others from another. */
     private boolean isBilledBy(Set<String> billers, List<Usage> usage, Map<Expected.Series, Expected.Sum> rows) {
-        List<Map<Expected.Series, Expected.Sum>> results = resultsOf(billers, usage).toList();
+        List<Map<Expected.Series, Expected.Sum>> results =
+                resultsOf(billers, usage).toList();
         return Stream.concat(Stream.of(rows), results.stream())
                 .flatMap(each -> each.keySet().stream())
                 .allMatch(series -> results.stream().anyMatch(right -> agree(right, rows, series::equals)));
@@ -130,7 +138,9 @@ public final class AdjustmentsAreExact {
     }
 
     private static boolean agree(
-            Map<Expected.Series, Expected.Sum> one, Map<Expected.Series, Expected.Sum> other, Predicate<Expected.Series> which) {
+            Map<Expected.Series, Expected.Sum> one,
+            Map<Expected.Series, Expected.Sum> other,
+            Predicate<Expected.Series> which) {
         return Stream.concat(one.keySet().stream(), other.keySet().stream())
                 .filter(which)
                 .allMatch(series -> Objects.equals(one.get(series), other.get(series)));
@@ -147,7 +157,8 @@ public final class AdjustmentsAreExact {
     }
 
     private static Expected.Sum sumOf(Adjustment each) {
-        return new Expected.Sum(each.count(), each.withoutValue(), each.aggregate() == null ? each.sum() : each.value(), 0);
+        return new Expected.Sum(
+                each.count(), each.withoutValue(), each.aggregate() == null ? each.sum() : each.value(), 0);
     }
 
     public boolean areAllRecorded() {
@@ -157,7 +168,9 @@ public final class AdjustmentsAreExact {
     /** A replica that has applied the whole log holds the same adjustments, at the same positions. */
     void checkHeldBy(LedgerReads replica) {
         Violation.unless(
-                replica.adjustments().page(0, null, Integer.MAX_VALUE).equals(book.view().page(0, null, Integer.MAX_VALUE)),
+                replica.adjustments()
+                        .page(0, null, Integer.MAX_VALUE)
+                        .equals(book.view().page(0, null, Integer.MAX_VALUE)),
                 "a replica's adjustments differ from the log's");
     }
 }

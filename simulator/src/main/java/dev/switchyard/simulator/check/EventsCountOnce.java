@@ -22,7 +22,11 @@ final class EventsCountOnce {
         Usage event = next.event();
         for (AcceptedEvents.Acceptance earlier : events.of(event.identity())) {
             Violation.unless(!isRemembered(earlier, next.loggedAtS()), "accepted twice: %s and %s", earlier, next);
-            Violation.unless(earlier.event().timeNanos() != event.timeNanos() || !(next.backfilled() || earlier.backfilled()), "billed twice: %s and %s", earlier, next);
+            Violation.unless(
+                    earlier.event().timeNanos() != event.timeNanos() || !(next.backfilled() || earlier.backfilled()),
+                    "billed twice: %s and %s",
+                    earlier,
+                    next);
         }
         Violation.unless(
                 isLate(event, next.loggedAtS()) == next.backfilled() && !isEarly(event, next.loggedAtS()),
@@ -35,7 +39,8 @@ final class EventsCountOnce {
         boolean holds = switch (verdict) {
             case ACCEPTED, ADJUSTED ->
                 known.stream()
-                        .anyMatch(each -> each.loggedAtS() == loggedAtS && each.backfilled() == (verdict == Verdict.ADJUSTED)
+                        .anyMatch(each -> each.loggedAtS() == loggedAtS
+                                && each.backfilled() == (verdict == Verdict.ADJUSTED)
                                 && each.event().matches(event.timeNanos(), event.valueOrZero())
                                 && acknowledged.add(each));
             case DUPLICATE -> !known.isEmpty();

@@ -1,6 +1,5 @@
 package dev.switchyard.simulator.check;
 
-import java.util.List;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.job.Aggregate;
@@ -8,6 +7,7 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;

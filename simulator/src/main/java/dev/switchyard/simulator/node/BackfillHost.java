@@ -1,27 +1,27 @@
 package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
-import java.util.ArrayList;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
-import dev.switchyard.core.worker.Build;
-import dev.switchyard.core.worker.CommitCheck;
-import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.core.rows.Commit;
-import dev.switchyard.core.worker.Computation;
-import java.util.function.Consumer;
-import dev.switchyard.protocol.GroupId;
-import dev.switchyard.job.Job;
-import java.util.List;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
-import java.util.Set;
+import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.CommitCheck;
+import dev.switchyard.core.worker.Computation;
+import dev.switchyard.job.Job;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a leading partition's {@link Backfiller}, with workers that may be dead and slices of any size. */
 final class BackfillHost implements Backfiller.Host {
@@ -107,10 +107,10 @@ final class BackfillHost implements Backfiller.Host {
                 build.id(),
                 Computation.CHUNK_BYTES,
                 chunk -> {
- Encoder sent = new Encoder();
- chunk.write(sent);
- blocks.addAll(check.next(sent.bytes()).blocks());
-});
+                    Encoder sent = new Encoder();
+                    chunk.write(sent);
+                    blocks.addAll(check.next(sent.bytes()).blocks());
+                });
         try {
             for (int index = 0; index < run.entries().size(); index++) {
                 computation.apply(index, run.entries().get(index));
@@ -127,7 +127,9 @@ final class BackfillHost implements Backfiller.Host {
                 node.machine,
                 GroupId.LEDGER,
                 new LedgerReplica.Question<>(
-                        Offer.of(slice), reads -> false, reads -> reads.backfillCursor(slice.basis().partition())),
+                        Offer.of(slice),
+                        reads -> false,
+                        reads -> reads.backfillCursor(slice.basis().partition())),
                 cursor::accept,
                 failed);
     }
