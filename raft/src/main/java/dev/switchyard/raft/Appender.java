@@ -24,7 +24,7 @@ import org.apache.ratis.util.ProtoUtils;
  * The host's tick sends heartbeats, so those for one node leave together.
  */
 final class Appender extends LogAppenderBase {
-    private static final int REQUEST_BYTES = 2 << 20;
+    private static final int REQUEST_BYTES = 4 << 20;
     private static final long QUIET_NS = TimeUnit.MILLISECONDS.toNanos(RatisSettings.TICK_MS * 4L / 5);
 
     private final Engine engine;

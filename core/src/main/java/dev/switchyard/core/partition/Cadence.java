@@ -1,27 +1,20 @@
 package dev.switchyard.core.partition;
 
 /**
- * When a leader may append an entry that is not full, since an entry costs far more than a byte.
+ * When a leader may append an entry that is not full, since an entry costs as much as thousands of events.
  *
- * @param lingerMs the usual time between two such entries
- * @param phaseMs if not negative, they leave this long after each multiple of {@code lingerMs}, and ticks leave with
- *     them. Partitions that share a disk then take turns, and none waits behind the syncs of all the others.
+ * @param periodMs the time between two such entries under steady load
+ * @param phaseMs they leave this long after each multiple of the period. Logs on one beat share wake-ups, packets and the
+ *     file system's commits, and a request that spans them waits for one beat and not for the latest of several.
  */
-public record Cadence(long lingerMs, long phaseMs) {
-    /** Without turns: a tick leaves at once. */
-    public static Cadence of(long lingerMs) {
-        return new Cadence(lingerMs, -1);
+public record Cadence(long periodMs, long phaseMs) {
+    public static Cadence of(long periodMs) {
+        return new Cadence(periodMs, 0);
     }
 
-    long batchDueMs(long lastAppendMs, long leastPauseMs) {
-        return turnBy(lastAppendMs + Math.max(lingerMs, leastPauseMs));
-    }
-
-    long tickDueMs(long seenMs) {
-        return phaseMs < 0 ? seenMs : turnBy(seenMs + lingerMs);
-    }
-
-    private long turnBy(long latestMs) {
-        return phaseMs < 0 ? latestMs : latestMs - Math.floorMod(latestMs - phaseMs, lingerMs);
+    /** The first beat that is at least half a period later. */
+    long beatAfter(long lastMs) {
+        long earliestMs = lastMs + periodMs / 2;
+        return periodMs == 0 ? lastMs : earliestMs + Math.floorMod(phaseMs - earliestMs, periodMs);
     }
 }

@@ -47,12 +47,7 @@ public final class PartitionLeader {
     private Draft draft = new Draft(0, new Fingerprints());
     private final ArrayDeque<Fingerprints> spareLists = new ArrayDeque<>();
     private long inFlightBytes;
-    private long lastAppendMs = Long.MIN_VALUE / 2;
-    /** How long the last entry took to be applied; -1 until it is. */
-    private long commitMs;
-
-    private long earlierCommitMs;
-    private long tickDueMs = Long.MAX_VALUE;
+    private final BatchTimer timer = new BatchTimer();
 
     private long timeS;
     private long epoch;
@@ -111,6 +106,7 @@ public final class PartitionLeader {
                     return new Deferred(admission.search(), run, backfills, reply);
                 }
                 draft.await(verdicts, nowMs, reply);
+timer.arrived(nowMs);
             } catch (MalformedException e) {
                 reply.accept(Verdicts.of(Outcome.MALFORMED));
             }
@@ -141,21 +137,16 @@ public final class PartitionLeader {
             }
             return nowMs + BARRIER_RETRY_MS;
         }
-        if (inFlight.isEmpty() && commitMs < 0) {
-            commitMs = nowMs - lastAppendMs;
-        }
         // Only full batches queue up. Ticks and small batches wait for the last of their kind and grow meanwhile,
         // so a log that is slow is given fewer entries, not more.
         boolean ticks = timeline.timeS() > timeS && applied.timeS() == timeS;
-        tickDueMs = ticks ? Math.min(tickDueMs, cadence.tickDueMs(nowMs)) : Long.MAX_VALUE;
-        // A log that is slow twice in a row is short of CPU or disk, so small batches leave it idle for half the time.
-        long batchDueMs = draft.isAwaited() && inFlight.isEmpty()
-                ? cadence.batchDueMs(lastAppendMs, 2 * Math.min(commitMs, earlierCommitMs))
-                : Long.MAX_VALUE;
-        long dueMs = Math.min(tickDueMs, batchDueMs);
+        boolean events = draft.isAwaited() && inFlight.isEmpty();
+        long dueMs = ticks || events ? timer.dueMs(cadence) : Long.MAX_VALUE;
         if (nowMs >= dueMs) {
+            if (events) {
+                timer.waited(cadence, nowMs);
+            }
             append(admission, ticks ? timeline.after(timeS, epoch) : null, nowMs);
-            tickDueMs = Long.MAX_VALUE;
             dueMs = Long.MAX_VALUE;
         }
         return Math.min(dueMs, nowMs + ANSWER_WITHIN_MS / 4);
@@ -180,9 +171,7 @@ public final class PartitionLeader {
         draft = new Draft(full.number + 1, spareLists.isEmpty() ? new Fingerprints() : spareLists.pop());
         full.bytes = judged.bytes();
         full.appendedAtMs = nowMs;
-        lastAppendMs = nowMs;
-        earlierCommitMs = commitMs < 0 ? Long.MAX_VALUE : commitMs;
-        commitMs = -1;
+        timer.appended(nowMs);
         inFlight.add(full);
         inFlightBytes += full.bytes;
         if (advance != null) {

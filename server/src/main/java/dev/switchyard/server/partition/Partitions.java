@@ -76,10 +76,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             ParkingRoom parking) {
         Cadence cadence(int partition) {
             long lingerMs = Math.max(LEAST_LINGER_MS, Math.min(MOST_LINGER_MS, leading.get() * 1000L / ENTRIES_PER_S));
-            // A request waits for its last partition, so turns pay only where syncs would otherwise queue.
-            return leading.get() < LEADERS_FOR_TURNS || lingerMs == 0
-                    ? Cadence.of(lingerMs)
-                    : new Cadence(lingerMs, partition % TURNS * lingerMs / TURNS);
+            long turnMs = leading.get() < LEADERS_FOR_TURNS ? 0 : partition % TURNS * lingerMs / TURNS;
+            return new Cadence(lingerMs, timeline.wallZeroMs() + turnMs);
         }
     }
 

@@ -46,6 +46,11 @@ final class TimelineFeed {
         return timeline;
     }
 
+    /** The monotonic time at which the wall clock was 0, which puts all nodes on one beat. */
+    long wallZeroMs() {
+        return Loop.nowMs() - wall.millis();
+    }
+
     /** The later of two clocks, since a guess that is too late only makes a client try again. */
     long guessRealTimeMs() {
         return Math.max(wall.millis(), Loop.nowMs() + offsetMs);

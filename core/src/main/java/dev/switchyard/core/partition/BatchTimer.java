@@ -1,0 +1,32 @@
+package dev.switchyard.core.partition;
+
+/**
+ * Says when a batch is due. A steady stream gets one each beat. Senders that wait for their answers before they send more
+ * fall silent early in each wait, which then gains nothing, so it shrinks until it is about as long as their round trip.
+ */
+final class BatchTimer {
+    private static final long LEAST_WAIT_MS = 4;
+
+    private long waitMs = Long.MAX_VALUE / 4;
+    private long appendedMs = Long.MIN_VALUE / 2;
+    private long arrivedMs;
+
+    void arrived(long nowMs) {
+        arrivedMs = nowMs;
+    }
+
+    long dueMs(Cadence cadence) {
+        return waitMs < cadence.periodMs() ? appendedMs + waitMs : cadence.beatAfter(appendedMs);
+    }
+
+    /** For a batch that left because it was due. */
+    void waited(Cadence cadence, long nowMs) {
+        boolean inVain = 2 * (nowMs - arrivedMs) > nowMs - appendedMs;
+        long lastMs = Math.min(waitMs, cadence.periodMs());
+        waitMs = inVain ? Math.max(LEAST_WAIT_MS, lastMs * 2 / 3) : lastMs * 3 / 2 + 1;
+    }
+
+    void appended(long nowMs) {
+        appendedMs = nowMs;
+    }
+}
