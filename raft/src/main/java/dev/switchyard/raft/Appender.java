@@ -237,6 +237,10 @@ final class Appender extends LogAppenderBase {
     private void onMatch(long first, int count, long followerCommit) {
         probing = false;
         follower.setNextIndex(first + count);
+        Position matched = count > 0 ? engine.positionOf(first + count - 1) : null;
+        if (matched != null) {
+            engine.replica().promises().noteEntry(matched);
+        }
         // A heartbeat shows that the logs match, but not how much the follower has synced.
         if (follower.updateMatchIndex(count > 0 ? first + count - 1 : Math.min(first - 1, followerCommit))
                 && isNews()) {

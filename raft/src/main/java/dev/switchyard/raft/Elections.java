@@ -67,6 +67,9 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
             List<Report> reports = awaitSignOfLife(request.getServerRequest());
             waitWhile(() -> reports.stream().anyMatch(this::yieldsTo));
         }
+        if (!request.getPreVote()) {
+            replica.promises().noteTerm(request.getCandidateTerm());
+        }
         RequestVoteReplyProto reply = askForVote(request);
         while (mayRelent(request, reply, replica.running().inbound().silentMs())) {
             awaitBriefly(new CompletableFuture<>());
@@ -100,7 +103,9 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
      * the others from standing, if it asked without having heard from them.
      */
     private List<Report> awaitSignOfLife(RaftRpcRequestProto header) throws IOException {
-        return Json.decode(ask(header, Peers.REPORT, Json.encode(replica.group())), Peers.Reports.class)
+        return Json.decode(
+                        ask(header, Peers.REPORT, Json.encode(new Peers.Question(replica.group()))),
+                        Peers.Reports.class)
                 .reports();
     }
 

@@ -226,7 +226,9 @@ final class Engine implements AutoCloseable {
                 !loading.isPrepared(),
                 replica.host().loaders().isBusy(),
                 inbound.isHeir(),
-                inbound.hasGivenUpLeader());
+                inbound.hasGivenUpLeader(),
+                replica.promises().incarnation(),
+                replica.promises().peers());
     }
 
     /** Null unless the log has that entry, or the snapshot ends with it. It reads no file. */

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * Keeps a replica whose disk may be old or empty from undoing what it once promised.
  *
- * <p>Every start is suspect. Until all other members have reported, the replica does not vote, stand or take entries.
+ * <p>Every start is suspect, unless its {@link Promises} clear it. Until all other members have reported, the replica does not vote, stand or take entries.
  * Their reports then form a floor. Any term in which it may have voted is at most the highest that they report, and any
  * committed entry that it held is also in the best of their logs. So it refuses those terms, and any log that is worse.
  */
@@ -62,6 +62,14 @@ final class Gate {
     synchronized void openForNewcomer() {
         open = true;
         waitingFor = List.of();
+    }
+
+    /** For a disk that is known to hold all that it acknowledged, up to this term. */
+    synchronized void openOnProof(long term) {
+        if (!open) {
+            floorTerm = term;
+            openForNewcomer();
+        }
     }
 
     /** Lets a round count although some peers are silent. */

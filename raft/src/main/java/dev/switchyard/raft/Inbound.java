@@ -90,6 +90,10 @@ final class Inbound {
             throw new RpcException(Kind.FAILED, "the entries are not on disk yet");
         }
         if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            engine.replica().promises().noteTerm(request.getLeaderTerm());
+            if (matched && request.getEntriesCount() > 0) {
+                engine.replica().promises().noteLog(engine);
+            }
             heardNs = System.nanoTime();
             engine.laggards().hear(request);
             leaderCommit = request.hasPreviousLog() ? request.getLeaderCommit() : RaftLog.INVALID_LOG_INDEX;
@@ -100,7 +104,10 @@ final class Inbound {
     CompletableFuture<RequestVoteReplyProto> vote(RequestVoteRequestProto request) {
         return engine.replica().host().inBackground(() -> {
             RequestVoteReplyProto refusal = Elections.refusal(gate, request);
-            return refusal != null ? refusal : engine.server().requestVote(request);
+            RequestVoteReplyProto reply =
+                    refusal != null ? refusal : engine.server().requestVote(request);
+            engine.replica().promises().noteTerm(engine.division().getInfo().getCurrentTerm());
+            return reply;
         });
     }
 

@@ -35,8 +35,7 @@ record PeerService(HostContext context, RatisHost host) {
         });
         port.register(
                 Peers.REPORT,
-                body -> CompletableFuture.completedFuture(
-                        Json.encode(new Peers.Reports(host.reports(Json.decode(body, GroupId.class))))));
+                body -> CompletableFuture.completedFuture(report(Json.decode(body, Peers.Question.class))));
         port.register(
                 Peers.INVITE,
                 body -> context.inBackground(() -> {
@@ -58,6 +57,15 @@ record PeerService(HostContext context, RatisHost host) {
                 Peers.READ_ENTRIES,
                 body -> context.inBackground(() -> read(Json.decode(body, Peers.EntriesRead.class))));
         port.register(Peers.MOVE, body -> context.inBackground(() -> finishMove(Json.decode(body, Peers.Move.class))));
+    }
+
+    private Bytes report(Peers.Question question) {
+        // The replica that answers must be the one that has noted the asker.
+        RatisReplica replica = host.replica(question.group());
+        if (replica != null && question.asker() != null && question.incarnation() != null) {
+            replica.promises().notePeer(question.asker(), question.incarnation());
+        }
+        return Json.encode(new Peers.Reports(host.reports(question.group(), replica)));
     }
 
     private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {

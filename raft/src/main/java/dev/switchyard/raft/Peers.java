@@ -30,6 +30,16 @@ record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     static final Duration PROMPT = Duration.ofSeconds(2);
     static final Duration PATIENT = Duration.ofSeconds(30);
 
+    /** @param incarnation the asker's, if the other should note it */
+    record Question(
+            GroupId group,
+            @Nullable ReplicaId asker,
+            @Nullable Long incarnation) {
+        Question(GroupId group) {
+            this(group, null, null);
+        }
+    }
+
     record Reports(List<Report> reports) {}
 
     /** @param inviter the leader's report, which also ends any earlier replica of the group on that node */
@@ -52,9 +62,13 @@ record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
 
     /** What these nodes hold of a group. Those that do not answer add nothing. */
     CompletableFuture<List<Report>> reports(GroupId group, Collection<String> nodes) {
+        return reports(new Question(group), nodes);
+    }
+
+    CompletableFuture<List<Report>> reports(Question question, Collection<String> nodes) {
         CompletableFuture<List<Report>> all = CompletableFuture.completedFuture(List.of());
         for (String node : nodes) {
-            CompletableFuture<List<Report>> one = call(node, REPORT, PROMPT, Json.encode(group))
+            CompletableFuture<List<Report>> one = call(node, REPORT, PROMPT, Json.encode(question))
                     .thenApply(reply -> Json.decode(reply, Reports.class).reports())
                     .exceptionally(silent -> List.of());
             all = all.thenCombine(

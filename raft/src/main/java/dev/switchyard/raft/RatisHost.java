@@ -37,12 +37,14 @@ public final class RatisHost implements ReplicaHost {
 
     /**
      * @param folder for this host alone
+     * @param memory a folder that outlives the process but not the boot, for {@link Promises}; null if there is none
      * @param expectedReplicas how many replicas may share this process's heap, which sizes their caches
      * @param fatal told when a machine throws or a log cannot be written; it should stop the process
      */
-    public record Config(String node, Path folder, int expectedReplicas, Consumer<Throwable> fatal) {
-        public Config(String node, Path folder, int expectedReplicas) {
-            this(node, folder, expectedReplicas, failure -> {
+    public record Config(
+            String node, Path folder, @Nullable Path memory, int expectedReplicas, Consumer<Throwable> fatal) {
+        public Config(String node, Path folder, @Nullable Path memory, int expectedReplicas) {
+            this(node, folder, memory, expectedReplicas, failure -> {
                 LOG.error("Stopping, since a replica cannot go on", failure);
                 Runtime.getRuntime().halt(70);
             });
@@ -282,7 +284,11 @@ public final class RatisHost implements ReplicaHost {
     }
 
     List<Report> reports(GroupId group) {
-        Optional<Report> live = Optional.ofNullable(replicas.get(group)).flatMap(RatisReplica::report);
+        return reports(group, replicas.get(group));
+    }
+
+    List<Report> reports(GroupId group, @Nullable RatisReplica replica) {
+        Optional<Report> live = Optional.ofNullable(replica).flatMap(RatisReplica::report);
         return Stream.concat(live.stream(), Stream.ofNullable(tombstones.get(group)))
                 .toList();
     }

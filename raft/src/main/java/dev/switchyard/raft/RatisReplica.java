@@ -32,6 +32,7 @@ final class RatisReplica {
     private final ReplicaFolder.Identity identity;
     private final BiConsumer<RatisReplica, Report> onRemoved;
     private final Snapshots snapshots;
+    private final Promises promises;
     private final SnapshotKeeper keeper = new SnapshotKeeper(this);
     private final Replica handle = new ReplicaHandle(this);
     private final MachineDriver driver = new MachineDriver(this);
@@ -56,6 +57,11 @@ final class RatisReplica {
         this.onRemoved = onRemoved;
         snapshots = new Snapshots(folder.snapshots());
         gate = new Gate(identity.id(), identity.members());
+        Path memory = host.config().memory();
+        promises = new Promises(
+                identity.id(),
+                new BootRecord(
+                        memory == null ? null : memory.resolve(folder.group().toString())));
     }
 
     synchronized void open() {
@@ -82,6 +88,7 @@ final class RatisReplica {
             whileStopped.run();
             restoreMachine();
             Engine started = Engine.start(this, folder, snapshots, driver);
+            promises.checkDisk(started);
             engine = started;
             snapshots.deleteOlder();
             watch = new Watch(started);
@@ -158,6 +165,7 @@ final class RatisReplica {
             LOG.warn("Reopening {}: {}", group(), why);
             host.workers()
                     .execute(() -> restartIfRunning(damaged, () -> {
+                        promises.forget();
                         gate = new Gate(id(), damaged.members());
                         snapshots.load();
                     }));
@@ -313,6 +321,10 @@ final class RatisReplica {
 
     ReplicaId id() {
         return identity.id();
+    }
+
+    Promises promises() {
+        return promises;
     }
 
     Gate gate() {

@@ -2,6 +2,7 @@ package dev.switchyard.raft;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param unprepared whether its machine cannot lead yet
  * @param busy whether its node is loading any replica
  * @param heir whether control wants it to lead next
- * @param leaderLost whether it has given its leader up. The last five only choose between leaders that are safe.
+ * @param leaderLost whether it has given its leader up. These five only choose between leaders that are safe.
+ * @param incarnation its own, and in {@code incarnations} those that it knows of its peers; see {@link Promises}
  */
 record Report(
         @Nullable ReplicaId replica,
@@ -26,9 +28,11 @@ record Report(
         boolean unprepared,
         boolean busy,
         boolean heir,
-        boolean leaderLost) {
+        boolean leaderLost,
+        @Nullable Long incarnation,
+        Map<String, Long> incarnations) {
     Report(@Nullable ReplicaId replica, long term, Position last, List<ReplicaId> members, long settledIndex) {
-        this(replica, term, last, members, settledIndex, 0, false, false, false, false);
+        this(replica, term, last, members, settledIndex, 0, false, false, false, false, null, Map.of());
     }
 
     static Optional<Report> newest(List<Report> reports) {

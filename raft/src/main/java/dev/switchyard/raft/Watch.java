@@ -82,6 +82,9 @@ final class Watch {
         if (!replica.gate().isCaughtUp()) {
             replica.gate().noteOwnLog(engine.last());
         }
+        if (replica.gate().isCaughtUp()) {
+            replica.promises().startRecording(engine, replica.gate().floorTerm());
+        }
         boolean inTouch = replica.gate().isCaughtUp()
                 && engine.isMember()
                 && (leader || engine.inbound().hearsLeader());
@@ -95,6 +98,9 @@ final class Watch {
         }
         if (inTouch) {
             ticksInDoubt = 0;
+            if (ticks % TICKS_BETWEEN_SLOW_ROUNDS == 0 && !replica.promises().knowsAll(engine.members())) {
+                askPeers();
+            }
             return;
         }
         recentCommits.clear();
@@ -232,20 +238,30 @@ final class Watch {
         nodes.addAll(newestNodes);
         nodes.addAll(replica.hints());
         nodes.remove(replica.host().node());
+        Gate gate = replica.gate();
         replica.host()
                 .peers()
-                .reports(replica.group(), nodes)
-                .thenAccept(this::weigh)
+                .reports(
+                        new Peers.Question(
+                                replica.group(),
+                                replica.id(),
+                                replica.promises().incarnation()),
+                        nodes)
+                .thenAccept(reports -> weigh(reports, gate))
                 .whenComplete((done, failure) -> asking.set(false));
     }
 
-    private void weigh(List<Report> answers) {
+    private void weigh(List<Report> answers, Gate gate) {
         List<Report> reports = new ArrayList<>(answers);
         reports.add(engine.report());
         Report.newest(reports).ifPresent(newest -> newestNodes = ReplicaId.nodesOf(newest.members()));
         Report.newest(reports.stream()
                         .filter(report -> report.excludes(replica.id()))
                         .toList())
-                .ifPresentOrElse(replica::removedBy, () -> replica.gate().weigh(reports));
+                .ifPresentOrElse(replica::removedBy, () -> {
+                    if (replica.promises().weigh(answers, engine.members(), gate)) {
+                        gate.weigh(reports);
+                    }
+                });
     }
 }

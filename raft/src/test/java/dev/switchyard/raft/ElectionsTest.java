@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -58,7 +59,9 @@ class ElectionsTest {
                     unprepared,
                     busy,
                     heir,
-                    true);
+                    true,
+                    null,
+                    Map.of());
         }
     }
 
@@ -121,7 +124,18 @@ class ElectionsTest {
         List<ReplicaId> members =
                 Hosts.ABC.stream().map(name -> new ReplicaId(name, 0)).toList();
         return new Report(
-                new ReplicaId(node, 0), last.term(), last, members, 0, last.index(), false, false, false, leaderLost);
+                new ReplicaId(node, 0),
+                last.term(),
+                last,
+                members,
+                0,
+                last.index(),
+                false,
+                false,
+                false,
+                leaderLost,
+                null,
+                Map.of());
     }
 
     @Test

@@ -46,6 +46,8 @@ final class Hosts implements AutoCloseable {
     private final Map<String, ListMachine.Hindrances> hindrances = new ConcurrentHashMap<>();
     private final List<String> acknowledged = new ArrayList<>();
 
+    private boolean remembers;
+
     private record Node(
             RatisHost host, RpcServer server, RpcClient client, String address, Map<GroupId, ListMachine> machines) {}
 
@@ -56,6 +58,16 @@ final class Hosts implements AutoCloseable {
     /** Ratis names its JMX beans after the group, and tests share a JVM. */
     static GroupId newGroup() {
         return GroupId.partition(GROUPS.getAndIncrement());
+    }
+
+    /** Otherwise each start is as after a reboot. */
+    Hosts withMemory() {
+        remembers = true;
+        return this;
+    }
+
+    Path memory(String name) {
+        return root.resolve(name + ".memory");
     }
 
     Hosts found() throws IOException {
@@ -70,7 +82,8 @@ final class Hosts implements AutoCloseable {
         RpcClient client = new RpcClient(network.loops(), "secret", null);
         Map<GroupId, ListMachine> machines = new ConcurrentHashMap<>();
         // So many expected replicas give the smallest log files.
-        var config = new RatisHost.Config(name, folder(name), 1_000_000, fatal::add);
+        var config = new RatisHost.Config(
+                name, folder(name), remembers ? Files.createDirectories(memory(name)) : null, 1_000_000, fatal::add);
         RatisHost host =
                 new RatisHost(config, deafened(name, client), server, peer -> addressOf(name, peer), (id, replica) -> {
                     machines.put(id, new ListMachine(replica, hindrances(name)));

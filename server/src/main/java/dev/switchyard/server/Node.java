@@ -32,6 +32,7 @@ import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.partition.IdentityCounts;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.WarmUp;
+import dev.switchyard.server.runtime.BootFolder;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
@@ -148,7 +149,11 @@ public final class Node implements AutoCloseable {
 
         RatisHost host = keep(new RatisHost(
                 new RatisHost.Config(
-                        config.self().name(), config.data().resolve("logs"), expectedReplicas(config.charter())),
+                        config.self().name(),
+                        config.data().resolve("logs"),
+                        BootFolder.open(
+                                config.charter().clusterId(), config.self().name(), config.data()),
+                        expectedReplicas(config.charter())),
                 rpc,
                 peerPort,
                 new PeerAddresses(control),

@@ -106,7 +106,7 @@ public final class PartitionLeader {
                     return new Deferred(admission.search(), run, backfills, reply);
                 }
                 draft.await(verdicts, nowMs, reply);
-timer.arrived(nowMs);
+                timer.arrived(nowMs);
             } catch (MalformedException e) {
                 reply.accept(Verdicts.of(Outcome.MALFORMED));
             }
