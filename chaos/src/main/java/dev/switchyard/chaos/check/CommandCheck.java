@@ -63,11 +63,16 @@ record CommandCheck(Run run, NavigableMap<Long, OwnersRead> owners, Findings fin
                 order);
         for (OwnersRead window : owners.values()) {
             long startS = window.window().startS();
+            // A recompute makes epochs too, which must keep the owners as they were asked for.
+            boolean kept =
+                    startS >= fromS && startS <= lastsUntilS && window.epoch() > order.epoch() && run.mayRecompute;
             boolean right = startS < fromS
                     ? window.epoch() < order.epoch()
-                    : window.epoch() == order.epoch() || (window.epoch() > order.epoch() && startS > lastsUntilS);
+                    : window.epoch() == order.epoch()
+                            || kept
+                            || (window.epoch() > order.epoch() && startS > lastsUntilS);
             findings.require(right, COMMANDS, "%s has epoch %s after %s", window.window(), window.epoch(), order);
-            if (window.epoch() == order.epoch()) {
+            if (window.epoch() == order.epoch() || kept) {
                 findings.require(
                         isAsAsked(order.command(), window, candidate),
                         COMMANDS,

@@ -14,6 +14,8 @@ public enum Promise {
     NO_BACKWARD_READ,
     /** A sealed reply never changes. */
     SEALED,
+    /** No window seals with the wrong rows of a candidate in a guarded ramp. */
+    GUARD,
     /** Each bucket of an open window has one owner for good, whom its rows name. */
     OWNERS,
     /** A command's epoch takes effect when its reply says, does what was asked, and stays until the next command. */

@@ -22,7 +22,9 @@ record ReadCheck(Run run, Findings findings) {
             checkOrder(reads);
             List<Read> finals = reads.stream()
                     .filter(Read::isFinal)
-                    .sorted(Comparator.comparingLong(Read::asOfS).thenComparingLong(Read::version))
+                    .sorted(Comparator.comparingLong(Read::asOfS)
+                            .thenComparingLong(Read::version)
+                            .thenComparing(Read::sealed))
                     .toList();
             checkVersions(finals);
             checkNumbers(finals);
@@ -70,8 +72,11 @@ record ReadCheck(Run run, Findings findings) {
             Read later = byAsOf.get(i);
             boolean sameMoment = earlier.asOfS() == later.asOfS();
             boolean sameVersion = earlier.version() == later.version();
+            // A window that is kept from sealing stays at its last as_of while it is recomputed.
+            boolean held =
+                    earlier.asOfS() == run.settings.sealsAtS(earlier.window()) && !earlier.sealed() && run.mayRecompute;
             findings.require(
-                    sameVersion || (!sameMoment && earlier.version() < later.version()),
+                    sameVersion || ((!sameMoment || held) && earlier.version() < later.version()),
                     Promise.ONE_VERSION,
                     "%s and %s are out of order",
                     Run.describe(earlier),

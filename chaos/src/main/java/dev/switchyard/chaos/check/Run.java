@@ -3,6 +3,7 @@ package dev.switchyard.chaos.check;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.Entry.Read;
 import dev.switchyard.client.api.Usage;
+import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
@@ -24,12 +25,18 @@ final class Run {
     /** A lower bound of log time in every partition. */
     final Watermark asOf;
 
+    /** Whether the operator did anything that can lead to a recompute. */
+    final boolean mayRecompute;
+
     private final List<Entry> entries;
 
     Run(List<Entry> entries) {
         this.entries = entries;
         start = (Entry.Start) entries.get(0);
         settings = start.settings();
+        mayRecompute = all(Entry.Scale.class).stream().anyMatch(Entry.Scale::subtle)
+                || all(Entry.Order.class).stream()
+                        .anyMatch(order -> order.command() instanceof Command.Patch patch && patch.recompute());
         reads = new ArrayList<>(all(Read.class));
         for (Entry.UsageRead usage : all(Entry.UsageRead.class)) {
             usage.reply().windows().forEach(part -> reads.add(read(usage, part)));

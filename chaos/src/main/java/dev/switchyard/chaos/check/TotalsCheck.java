@@ -11,9 +11,11 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each final read against the events that its senders were told about. */
@@ -26,12 +28,14 @@ final class TotalsCheck {
     private final Run run;
     private final Findings findings;
     private final Map<String, BigDecimal> scales = new HashMap<>();
+    private final Set<String> subtle = new HashSet<>();
     private final Map<Key, Map<String, List<Fate>>> byMeter = new HashMap<>();
 
     TotalsCheck(Run run, List<Fate> fates, Findings findings) {
         this.run = run;
         this.findings = findings;
         run.all(Entry.Scale.class).forEach(scale -> scales.putIfAbsent(scale.version(), scale.factor()));
+        run.all(Entry.Scale.class).stream().filter(Entry.Scale::subtle).forEach(scale -> subtle.add(scale.version()));
         for (Fate fate : fates) {
             Entry.Identity identity = fate.event().identity();
             long timeS = fate.event().time().getEpochSecond();
@@ -70,6 +74,9 @@ final class TotalsCheck {
 
     private void checkRow(Read read, @Nullable Row row, List<Fate> fates) {
         BigDecimal scale = row == null ? BigDecimal.ONE : scales.getOrDefault(row.owner(), BigDecimal.ZERO);
+        boolean atRisk = row != null
+                && subtle.contains(row.owner())
+                && fates.stream().anyMatch(fate -> fate.event().identity().id().startsWith(Entry.Identity.MARKED));
         long count = 0;
         BigDecimal sum = BigDecimal.ZERO;
         List<BigDecimal> doubtful = new ArrayList<>();
@@ -83,12 +90,15 @@ final class TotalsCheck {
             }
         }
         Collections.sort(doubtful);
+        if (row != null && atRisk && !read.sealed() && row.count() >= count && row.count() <= count + doubtful.size()) {
+            return; // Its sum may be wrong until the guard has repaired it.
+        }
         if (row == null
                 ? count > 0
                 : !someAddUp(doubtful, row.count() - count, row.sum().subtract(sum))) {
             findings.require(
                     false,
-                    EXACTLY_ONCE,
+                    atRisk && read.sealed() ? Promise.GUARD : EXACTLY_ONCE,
                     "%s has %s for %s, not a count of %s and a sum of %s, with %s more in doubt",
                     Run.describe(read),
                     row == null ? "no row" : row,

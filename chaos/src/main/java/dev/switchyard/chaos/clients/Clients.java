@@ -124,7 +124,7 @@ public final class Clients implements AutoCloseable {
 
     private void operate() {
         if (finishing) {
-            operator.mendJobs();
+            operator.finish();
         } else {
             operator.act();
         }

@@ -3,6 +3,7 @@ package dev.switchyard.chaos.clients;
 import dev.switchyard.chaos.history.Entry.Event;
 import dev.switchyard.chaos.history.Entry.Identity;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.UUID;
 /** Makes up events that lean on every edge: window boundaries, both ends of the accepted span, and awkward numbers. */
 final class Events {
     private static final List<String> METERS = List.of("bytes", "calls", FaultyJob.POISON_METER);
+    static final String RARE = Identity.MARKED + "rare-";
+    static final String LATE = Identity.MARKED + "late-";
+
     private static final long SECOND_NS = 1_000_000_000;
 
     private final SplittableRandom random;
@@ -36,7 +40,16 @@ final class Events {
         count++;
         String id = count % 2 == 0 ? "e" + count : new UUID(random.nextLong(), count).toString();
         Instant time = Instant.EPOCH.plusNanos(timeNs(nowUs * 1000));
-        return new Event(new Identity(tenant, meter, source, id), time, value());
+        return new Event(new Identity(tenant, meter, source, mark(time, nowUs) + id), time, value());
+    }
+
+    /** A late event comes well after its smallest window has closed, where no shadow sees it. */
+    private String mark(Instant time, long nowUs) {
+        long closedS = settings.closesAtS(Window.containing(settings.smallestS(), time.getEpochSecond()));
+        if (nowUs / 1_000_000 > closedS + 3) {
+            return oneIn(20) ? LATE : "";
+        }
+        return oneIn(10_000) ? RARE : "";
     }
 
     /** The same identity with another value. Its time is no later, so it is too late once the first is forgotten. */

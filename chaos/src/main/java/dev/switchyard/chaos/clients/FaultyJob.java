@@ -9,10 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 
-/** Computes what the stock job does, unless the setting {@code fail} names a way to fail on one meter. */
+/**
+ * Computes what the stock job does, unless the setting {@code fail} names a way to fail on one meter,
+ * or {@code tenfold} the start of the ids whose events it bills ten times over.
+ */
 public final class FaultyJob implements Job {
     static final String POISON_METER = "poison";
     static final String FAIL = "fail";
+    static final String TENFOLD = "tenfold";
     static final List<String> WAYS = List.of("throw", "hang", "memory", "exit");
 
     /** A setting that tells this job's versions from the stock job's. */
@@ -20,17 +24,20 @@ public final class FaultyJob implements Job {
 
     private BigDecimal scale = BigDecimal.ONE;
     private String fail = "";
+    private String tenfold = "";
 
     @Override
     public void configure(Map<String, String> settings) {
         scale = new BigDecimal(settings.getOrDefault("scale", "1"));
         fail = settings.getOrDefault(FAIL, "");
+        tenfold = settings.getOrDefault(TENFOLD, "");
     }
 
     @Override
     public void process(Event event, Meters meters) {
         // It adds first, so that half of a failed event's work is there to be counted twice.
-        meters.add(event.value().multiply(scale));
+        boolean wrong = !tenfold.isEmpty() && event.id().startsWith(tenfold);
+        meters.add(event.value().multiply(wrong ? scale.movePointRight(1) : scale));
         if (!fail.isEmpty() && event.meter().equals(POISON_METER)) {
             switch (fail) {
                 case "hang" -> hang();

@@ -15,19 +15,25 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 
 /**
  * A restless operator: deploys, steps, runs plans, rolls back, breaks a version's job and patches it, and retires. The
- * version {@code vN} multiplies values by N, so a total that the wrong version computed shows.
+ * version {@code vN} multiplies values by N, so a total that the wrong version computed shows. Now and then it
+ * ramps, with the guard, a {@code subtle} version that bills as the base does but for rare events or late ones.
  */
 final class Operator {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_VERSIONS = 3;
+    private static final Set<Status.Phase> UNDER_WAY =
+            Set.of(Status.Phase.MANUAL, Status.Phase.SHADOW, Status.Phase.RAMPING);
     private static final List<Double> STEPS = List.of(5.0, 25.0, 50.0, 100.0);
+
+    private static final String SUBTLE = "subtle-";
 
     private final List<ClusterApi> nodes;
     private final History history;
@@ -35,6 +41,7 @@ final class Operator {
     private final boolean breakJobs;
     private final Set<String> broken = new TreeSet<>();
     private int node;
+    private int subtleTried;
     private volatile long nextEpochS;
 
     Operator(List<ClusterApi> nodes, History history, SplittableRandom random, boolean breakJobs) {
@@ -53,10 +60,15 @@ final class Operator {
         try {
             node = random.nextInt(nodes.size());
             Status status = api().withTimeout(STATUS_TIMEOUT).get("/v1/status", Status.class);
+            noteBrokenCopies(status);
             if (!broken.isEmpty() && (random.nextInt(4) > 0 || !mendJobs())) {
                 return;
             }
+            if (tendSubtle(status)) {
+                return;
+            }
             List<Status.Version> live = status.versions().stream()
+                    .filter(version -> !version.name().startsWith(SUBTLE))
                     .filter(version -> version.state() != Status.VersionState.RETIRED)
                     .toList();
             if (live.size() < 2 || (live.size() < MAX_VERSIONS && random.nextInt(4) == 0)) {
@@ -69,8 +81,65 @@ final class Operator {
         }
     }
 
+    /** Takes a subtle version one step through its life, which no other command touches. Returns whether it took the turn. */
+    private boolean tendSubtle(Status status) {
+        Status.Ramp ramp = status.ramp();
+        Optional<Status.Version> found = status.versions().stream()
+                .filter(version -> version.name().startsWith(SUBTLE) && version.state() != Status.VersionState.RETIRED)
+                .findAny();
+        Optional<Status.Version> base = status.versions().stream()
+                .filter(version -> version.percent() == 100)
+                .findAny();
+        boolean settled = ramp == null || !UNDER_WAY.contains(ramp.phase());
+        if (found.isEmpty()) {
+            boolean wanted = settled && base.isPresent() && (subtleTried == 0 || random.nextInt(4) == 0);
+            if (wanted) {
+                rampSubtle(SUBTLE + (status.versions().size() + 1) + "-" + ++subtleTried, scaleOf(base.orElseThrow()));
+            }
+            return wanted;
+        }
+        String name = found.orElseThrow().name();
+        if (ramp != null && !settled && ramp.candidate().equals(name)) {
+            if (random.nextInt(40) == 0) {
+                order(new Command.Rollback(random.nextBoolean()));
+            }
+            return true;
+        }
+        return found.orElseThrow().state() == Status.VersionState.STANDBY
+                && order(new Command.Retire(name)) == Result.DONE;
+    }
+
+    /** Its second step is never due, so that every window that it gets is guarded. */
+    private void rampSubtle(String version, BigDecimal scale) {
+        history.add(new Entry.Scale(version, scale, true));
+        String wrongOn = random.nextBoolean() ? Events.LATE : Entry.Identity.MARKED;
+        Map<String, String> settings =
+                Map.of("scale", scale.toPlainString(), FaultyJob.TENFOLD, subtleTried == 1 ? Events.LATE : wrongOn);
+        if (order(new Command.Deploy(version, uploadJar(), settings)) == Result.DONE) {
+            order(Command.RampStart.of(version, List.of(50.0, 100.0), 365 * 86_400, false));
+        }
+    }
+
+    /** The guard may have given a subtle version the code of a base that was broken just then. */
+    private void noteBrokenCopies(Status status) {
+        status.versions().stream()
+                .filter(version -> version.name().startsWith(SUBTLE)
+                        && version.build().settings().containsKey(FaultyJob.FAIL))
+                .forEach(version -> broken.add(version.name()));
+    }
+
+    /** Call it in place of {@link #act} once the run is ending. */
+    void finish() {
+        try {
+            noteBrokenCopies(api().withTimeout(STATUS_TIMEOUT).get("/v1/status", Status.class));
+        } catch (ApiException e) {
+            node = random.nextInt(nodes.size());
+        }
+        mendJobs();
+    }
+
     /** Patches every job that it broke, and returns whether none is left. */
-    boolean mendJobs() {
+    private boolean mendJobs() {
         broken.removeIf(version -> order(patch(version, FaultyJob.FAIL, "")) == Result.DONE);
         return broken.isEmpty();
     }
@@ -95,24 +164,23 @@ final class Operator {
         return switch (random.nextInt(12)) {
             case 0, 1 -> new Command.Rollback();
             case 2 ->
-                Command.RampStart.of(candidate, STEPS, 3 * status.settings().smallestS(), random.nextInt(4) > 0);
+                Command.RampStart.of(candidate, STEPS, 3 * status.settings().smallestS(), true);
             case 3 -> new Command.Retire(any.name());
             case 4, 5 -> rebuild(any);
             default -> Command.RampSet.of(candidate, STEPS.get(random.nextInt(STEPS.size())), by);
         };
     }
 
-    /** A new build that computes the same, or one that fails for a few turns. */
+    /** A new build that computes the same, with or without a recompute, or one that fails for a few turns. */
     private Command rebuild(Status.Version version) {
         if (breakJobs && version.build().settings().containsKey(FaultyJob.MARK)) {
             broken.add(version.name());
             return patch(version.name(), FaultyJob.FAIL, FaultyJob.WAYS.get(random.nextInt(FaultyJob.WAYS.size())));
         }
         BigDecimal scale = scaleOf(version).stripTrailingZeros();
-        return patch(
-                version.name(),
-                "scale",
-                scale.setScale(Math.max(0, scale.scale()) + random.nextInt(3)).toPlainString());
+        String respelled =
+                scale.setScale(Math.max(0, scale.scale()) + random.nextInt(3)).toPlainString();
+        return new Command.Patch(version.name(), null, Map.of("scale", respelled), null, random.nextBoolean());
     }
 
     static BigDecimal scaleOf(Status.Version version) {
@@ -132,9 +200,12 @@ final class Operator {
             order(new Command.Deploy(version, null, Map.of("scale", scale)));
             return;
         }
+        order(new Command.Deploy(version, uploadJar(), Map.of("scale", scale, FaultyJob.MARK, "yes")));
+    }
+
+    private String uploadJar() {
         Outcome upload = api().send("POST", "/v1/jars", "application/java-archive", FaultyJar.bytes(), Outcome.class);
-        order(new Command.Deploy(
-                version, upload.reply().path("sha256").asText(), Map.of("scale", scale, FaultyJob.MARK, "yes")));
+        return upload.reply().path("sha256").asText();
     }
 
     private Result order(Command command) {

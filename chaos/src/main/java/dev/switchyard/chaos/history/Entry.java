@@ -58,11 +58,22 @@ public sealed interface Entry {
     /** The first line. Only these tenants' rows are recorded. */
     record Start(int format, long atUs, long seed, Settings settings, List<String> tenants) implements Entry {}
 
-    /** What a version multiplies values by. It is written before the version is deployed. */
-    record Scale(String version, BigDecimal factor) implements Entry {}
+    /**
+     * What a version multiplies values by. It is written before the version is deployed.
+     *
+     * @param subtle whether it gets a few events wrong until the guard repairs it
+     */
+    record Scale(String version, BigDecimal factor, boolean subtle) implements Entry {
+        public Scale(String version, BigDecimal factor) {
+            this(version, factor, false);
+        }
+    }
 
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Identity(String tenant, String meter, String source, String id) {}
+    record Identity(String tenant, String meter, String source, String id) {
+        /** How the ids start of the few events that a subtle version may get wrong. */
+        public static final String MARKED = "marked-";
+    }
 
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Event(Identity identity, Instant time, BigDecimal value) {}

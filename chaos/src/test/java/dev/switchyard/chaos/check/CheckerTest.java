@@ -16,6 +16,7 @@ import dev.switchyard.chaos.history.Entry.UsageRead;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.api.Changes;
 import dev.switchyard.client.api.Changes.Change;
+import dev.switchyard.client.api.Row;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
@@ -76,6 +77,20 @@ class CheckerTest {
         BigDecimal sum = sealed().rows().get(0).sum();
         doctor(sealed(), read -> row(read).put("sum", sum.add(new BigDecimal("1e-40"))));
         assertBroken(Promise.EXACTLY_ONCE, Promise.ONE_VERSION);
+    }
+
+    @Test
+    void aSubtleVersionsWrongSumIsCaughtOnceItIsSealed() {
+        Read read = sealed();
+        Row row = read.rows().get(0);
+        Entry.Identity identity = new Entry.Identity(row.tenant(), row.meter(), "s", Entry.Identity.MARKED + "1");
+        Entry.Event marked =
+                new Entry.Event(identity, Instant.ofEpochSecond(read.window().startS()), BigDecimal.ZERO);
+        record.add(new Send(accepted().span(), "", 0, List.of(new Attempt(marked, Verdict.UNKNOWN, 0, false))));
+        record.add(new Entry.Scale(row.owner(), BigDecimal.ONE, true));
+        assertThat(Checker.check(record).broken()).doesNotContainKey(Promise.GUARD);
+        doctor(read, copy -> row(copy).put("sum", row.sum().add(BigDecimal.TEN)));
+        assertBroken(Promise.GUARD);
     }
 
     @Test
