@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Sends events, waits out lateness, and sends them all again flat out, as a rewound source does. A second client sends
+ * Sends events, waits out lateness, and sends them all again, as a rewound source does. A second client sends
  * 100,000 live events a second meanwhile, and times their acks. Arguments: a URL, a token, millions of events, seconds to
  * wait, and a command that drops the identity files from the page cache.
  */
@@ -30,15 +30,15 @@ public class RewindBench {
         return batch;
     }
 
-    static void pass(String name, SwitchyardClient client, long stream, long[] timesMs, int batches, Verdict expected) throws Exception {
+    static void pass(String name, SwitchyardClient client, long stream, long[] timesMs, int batches, Verdict expected, long rate) throws Exception {
         Semaphore flying = new Semaphore(64);
         AtomicLong right = new AtomicLong();
         ACKS_MS.clear();
         long start = System.nanoTime();
         for (int number = 0; number < batches; number++) {
             flying.acquire();
+            LockSupport.parkNanos(start + number * (BATCH * 1_000_000_000L / rate) - System.nanoTime());
             if (expected == Verdict.ACCEPTED) {
-                LockSupport.parkNanos(start + number * 2_000_000L - System.nanoTime());
                 timesMs[number] = System.currentTimeMillis();
             }
             client.send(batch(stream, number, timesMs[number])).thenAccept((BatchResult result) -> {
@@ -74,15 +74,16 @@ public class RewindBench {
         });
         sender.start();
         long[] timesMs = new long[Integer.parseInt(args[2]) * 1_000_000 / BATCH];
-        pass("first", source, 1, timesMs, timesMs.length, Verdict.ACCEPTED);
+        pass("first", source, 1, timesMs, timesMs.length, Verdict.ACCEPTED, 1_000_000);
         Thread.sleep(10_000);
         ACKS_MS.clear();
         Thread.sleep(Long.parseLong(args[3]) * 1000 - 10_000);
         report("quiet");
-        pass("rewound", source, 1, timesMs, timesMs.length, Verdict.DUPLICATE);
+        pass("rewound flat out", source, 1, timesMs, timesMs.length, Verdict.DUPLICATE, Long.MAX_VALUE);
+        pass("rewound", source, 1, timesMs, timesMs.length / 2, Verdict.DUPLICATE, 520_000);
         new ProcessBuilder("sh", "-c", args[4]).inheritIO().start().waitFor();
-        pass("rewound, not in the page cache", source, 1, timesMs, timesMs.length, Verdict.DUPLICATE);
-        pass("never sent", source, 3, timesMs, 1000, Verdict.TOO_LATE);
+        pass("rewound, not in the page cache", source, 1, timesMs, timesMs.length / 2, Verdict.DUPLICATE, 520_000);
+        pass("never sent", source, 3, timesMs, 1000, Verdict.TOO_LATE, Long.MAX_VALUE);
         System.exit(0);
     }
 }

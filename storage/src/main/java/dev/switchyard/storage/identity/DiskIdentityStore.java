@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     /** The open segment takes about 15 bytes an identity, so it is kept to a small share of them. */
     private static final int MIN_SEGMENTS = 64;
+    /** Each file must be made, synced and linked, so a small store allows it a larger share, of up to 3 MB. */
+    private static final int MIN_SMALL_SEGMENTS = 16;
+
+    private static final int SMALL_SEGMENT_ENTRIES = 200_000;
 
     /**
      * What a store needs of its node.
@@ -151,7 +155,8 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         EventTimes times = new EventTimes(earliestS, latestS);
         for (int from = 0; from < identities.size(); ) {
             if (open.count() == 0) {
-                open.expect(Math.max(volumes.entriesInMemory(), forgetting.neededEntries()) / MIN_SEGMENTS);
+                long held = Math.max(volumes.entriesInMemory(), forgetting.neededEntries());
+                open.expect(Math.max(held / MIN_SEGMENTS, Math.min(held / MIN_SMALL_SEGMENTS, SMALL_SEGMENT_ENTRIES)));
             }
             long room = Math.min(open.space(), volumes.room(forgetting.neededEntries()) - open.count());
             int length = (int) Math.min(identities.size() - from, room);

@@ -12,6 +12,7 @@ final class Finder {
     private static final int PROMPT_READS = 8;
 
     private static final int EVENTS_PER_PROMPT_READ = 8;
+    private static final int PREFETCHED = 16;
 
     private final Volumes volumes;
     private final OpenSegment open;
@@ -61,6 +62,9 @@ final class Finder {
         int count = screening.suspects(identities, places);
         suspects.clear();
         for (int k = 0; k < count; k++) {
+            if (k % PREFETCHED == 0) {
+                open.prefetch(identities, places, k, Math.min(count, k + PREFETCHED));
+            }
             int i = places[k];
             found[i] = found[i] || open.contains(identities.high(i), (int) identities.low(i));
             if (!found[i]) {

@@ -31,6 +31,9 @@ final class OpenSegment {
     private int lastCount;
     private EventTimes times = EventTimes.NONE;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
+    private int touched;
+
     /** Without the claims. */
     int count() {
         return count;
@@ -120,6 +123,19 @@ final class OpenSegment {
         }
         bytes = moved;
         room = wider;
+    }
+
+    /** Loads the blocks of some identities, which the processor overlaps, before each is searched. */
+    void prefetch(Fingerprints identities, int[] places, int from, int until) {
+        int sum = 0;
+        for (int k = from; k < until; k++) {
+            int block = SegmentFormat.block(identities.high(places[k]), filled.length);
+            int start = block * room * ENTRY_BYTES;
+            for (int at = start, end = start + filled[block] * ENTRY_BYTES; at < end; at += OffHeap.LINE_BYTES) {
+                sum += bytes[at];
+            }
+        }
+        touched = sum;
     }
 
     /** Added or claimed. */
