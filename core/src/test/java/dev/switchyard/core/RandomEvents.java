@@ -96,7 +96,6 @@ public final class RandomEvents {
     /** Returns the block as a log would store it. */
     public static EventBlock block(
             BlockWriter writer, List<Sample> events, boolean renumber, Fingerprints fingerprints) {
-        writer.near(NOW_S);
         for (EventReader event = new EventReader(encode(events)); event.next(); ) {
             assertThat(writer.add(event, fingerprints)).isEqualTo(event.bucket());
         }

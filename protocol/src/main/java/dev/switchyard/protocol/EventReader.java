@@ -72,11 +72,7 @@ public final class EventReader {
         if (length == 0 || length > EventFormat.MAX_NAME_BYTES) {
             return false;
         }
-        int all = 0;
-        for (int i = 0; i < length; i++) {
-            all |= array[offset + i];
-        }
-        return all >= 0 || isUtf8(offset, length);
+        return Words.isAscii(array, offset, length) || isUtf8(offset, length);
     }
 
     private boolean isUtf8(int offset, int length) {
@@ -175,6 +171,18 @@ public final class EventReader {
 
     public String id() {
         return EventFormat.idText(array, idOffset, idLength, packedId);
+    }
+
+    public int meterLength() {
+        return meterLength;
+    }
+
+    public int restOffset() {
+        return restOffset;
+    }
+
+    public int restLength() {
+        return restLength;
     }
 
     public Bytes rest() {

@@ -41,10 +41,15 @@ public record Partitioner(int partitions, int logs, int spread) {
 
     /** How far the event's id moves it from its tenant's first partition. */
     public int shift(EventReader event) {
+        return shift(event.array(), event.idOffset(), event.idLength());
+    }
+
+    /** @param id as {@link EventFormat} spells it, without its length */
+    public int shift(byte[] id, int offset, int length) {
         if (spread == 1) {
             return 0;
         }
-        long idHash = HASH.hashBytesToLong(event.array(), event.idOffset(), event.idLength());
+        long idHash = HASH.hashBytesToLong(id, offset, length);
         int way = (int) (((idHash >>> 32) * spread) >>> 32);
         // Neighbouring logs share nodes, so a tenant's ways are spaced over the whole range.
         return way * (logs / spread);

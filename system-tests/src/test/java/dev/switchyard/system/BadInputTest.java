@@ -42,7 +42,7 @@ class BadInputTest {
         JsonNode last = null;
         for (int request = 0; request < 50; request++) {
             last = post(IntStream.range(0, 20)
-                    .mapToObj(i -> HttpUser.event("large", "m", early, Map.of("value", 1, "padding", PADDING)))
+                    .mapToObj(i -> HttpUser.event("large", "m", early, Map.of("value", 1, "padding", i + PADDING)))
                     .toList());
             accepted += Collections.frequency(last.findValuesAsText("status"), "accepted");
         }

@@ -5,31 +5,39 @@ import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.EventFormat;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Steps through an {@link EventBlock} with no object for each event. It finds the fields of a few hundred events at a
- * time, so that their look-ups can be prefetched, and decodes a field only when it is asked for.
+ * Steps through an {@link EventBlock} with no object for each event, and reads a column only when it is asked for. It offers
+ * the events a few hundred at a time, so that their look-ups can be prefetched.
  */
 public final class BlockReader {
     public static final int MAX_STRETCH = 256;
 
-    private static final int MEDIUM_BYTES = 3;
+    /** Reads as columns of no events. */
+    private static final Bytes NO_EVENTS = Bytes.of(new byte[32]);
 
     private final Dictionary names;
-    private final Decoder in;
-    private final byte[] array;
-    private final int end;
-    private final long baseNanos;
+    private final int count;
+    private final PackedNumbers series;
+    private final PackedNumbers sources;
+    private final long timeUnitNanos;
+    private final PackedNumbers times;
+    private final PackedNumbers scales;
+    private final PackedNumbers digits;
+    private final Bytes wideAmounts;
+    private final PackedNumbers idLengths;
+    private final Bytes ids;
+    private final Bytes restColumns;
     private final Amount value = new Amount();
+    private int @Nullable [] idStarts;
+    private @Nullable RestReader rests;
 
-    // The stretch of events that has been found, and where in it the reader stands.
-    private final int[] heads;
-    private final int[] sources;
-    private final int[] timeOffsets;
-    private final int[] idOffsets;
-    private final int[] idEnds;
-    private int count;
+    private int stretchStart;
+    private int stretchEnd;
     private int at;
 
     /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
@@ -38,16 +46,18 @@ public final class BlockReader {
     /** The dictionary must have taken the block already. */
     public BlockReader(EventBlock block, Dictionary names) {
         this.names = names;
-        in = new Decoder(block.events());
-        array = in.array();
-        end = block.events().end();
-        baseNanos = EventFormat.nanos(block.baseS(), 0);
-        int stretch = Math.min(MAX_STRETCH, 1 + block.events().length() / 16);
-        heads = new int[stretch];
-        sources = new int[stretch];
-        timeOffsets = new int[stretch];
-        idOffsets = new int[stretch];
-        idEnds = new int[stretch];
+        Decoder in = new Decoder(block.events().isEmpty() ? NO_EVENTS : block.events());
+        count = in.getInt();
+        series = new PackedNumbers(in, count);
+        sources = new PackedNumbers(in, count);
+        timeUnitNanos = in.getVarint();
+        times = new PackedNumbers(in, count);
+        scales = new PackedNumbers(in, count);
+        digits = new PackedNumbers(in, count);
+        wideAmounts = in.getBytes();
+        idLengths = new PackedNumbers(in, count);
+        ids = in.getBytes();
+        restColumns = in.getRest();
     }
 
     /** For a block that defines all its own names. */
@@ -55,79 +65,53 @@ public final class BlockReader {
         return new BlockReader(block, Dictionary.empty().with(block));
     }
 
+    public int count() {
+        return count;
+    }
+
     public boolean next() {
-        return ++at < count || nextStretch() > 0;
+        return ++at < stretchEnd || nextStretch() > 0;
     }
 
     /** Moves to the first event of the next stretch, and returns how many it has: 0 at the end. */
     public int nextStretch() {
-        int found = 0;
-        while (found < heads.length && in.hasMore()) {
-            find(found++);
-        }
-        at = 0;
-        count = found;
-        return found;
+        stretchStart = stretchEnd;
+        stretchEnd = Math.min(count, stretchStart + MAX_STRETCH);
+        at = stretchStart;
+        return stretchEnd - stretchStart;
     }
 
     /** Moves to any event of this stretch, counting from 0. */
     public void moveTo(int event) {
-        at = event;
-    }
-
-    private void find(int i) {
-        int head = in.getMedium();
-        heads[i] = head;
-        sources[i] = in.getInt();
-        timeOffsets[i] = in.skip((head & EventBlock.FAR_TIME) != 0 ? Long.BYTES : MEDIUM_BYTES);
-        idOffsets[i] = in.skip((head & EventBlock.TEXT_ID) != 0 ? in.getInt() : EventFormat.UUID_BYTES);
-        idEnds[i] = in.position();
-        readValue(head, in);
-        if ((head & EventBlock.HAS_REST) != 0) {
-            in.skip(in.getInt());
-        }
-    }
-
-    /** Passes over a value, and decodes it only if it must. */
-    private void readValue(int head, Decoder from) {
-        if ((head & EventBlock.ANY_VALUE) != 0) {
-            value.read(from);
-        } else {
-            from.skip(MEDIUM_BYTES);
-        }
-    }
-
-    private boolean has(int flag) {
-        return (heads[at] & flag) != 0;
-    }
-
-    /** Loads that do not depend on each other overlap, while look-ups would each wait for memory in turn. */
-    private void prefetch(long[] bySeries) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += bySeries[2 * (heads[i] & EventBlock.NUMBER_MASK)];
-        }
-        touched = sum;
+        at = stretchStart + event;
     }
 
     /** Reads all the events of a block that has not been begun. */
     public void fingerprintAll(IdentityKey key, Fingerprints into) {
         long[] bySeries = names.series().hashes(key.series);
         long[] bySource = names.sources().hashes(key.source);
+        int idStart = ids.offset();
         while (nextStretch() > 0) {
             prefetch(bySeries);
-            fingerprintStretch(key, bySeries, bySource, into);
+            for (int event = stretchStart; event < stretchEnd; event++) {
+                int name = 2 * series.getInt(event);
+                int source = 2 * sources.getInt(event);
+                int length = idLength(event);
+                long high = bySeries[name] + bySource[source];
+                long low = bySeries[name + 1] + bySource[source + 1];
+                key.fingerprint(high, low, ids.array(), idStart, length, hasPackedId(event), into);
+                idStart += length;
+            }
         }
     }
 
-    private void fingerprintStretch(IdentityKey key, long[] bySeries, long[] bySource, Fingerprints into) {
-        for (int i = 0; i < count; i++) {
-            int series = heads[i] & EventBlock.NUMBER_MASK;
-            long high = bySeries[2 * series] + bySource[2 * sources[i]];
-            long low = bySeries[2 * series + 1] + bySource[2 * sources[i] + 1];
-            boolean packed = (heads[i] & EventBlock.TEXT_ID) == 0;
-            key.fingerprint(high, low, array, idOffsets[i], idEnds[i] - idOffsets[i], packed, into);
+    /** Loads that do not depend on each other overlap, while look-ups would each wait for memory in turn. */
+    private void prefetch(long[] bySeries) {
+        long sum = 0;
+        for (int event = stretchStart; event < stretchEnd; event++) {
+            sum += bySeries[2 * series.getInt(event)];
         }
+        touched = sum;
     }
 
     public Names seriesNames() {
@@ -135,33 +119,42 @@ public final class BlockReader {
     }
 
     public int series() {
-        return heads[at] & EventBlock.NUMBER_MASK;
+        return series.getInt(at);
     }
 
-    /** Differs from one event of a block to the next. */
+    /** The event's place in its block. */
     public int position() {
-        return idOffsets[at];
+        return at;
     }
 
     public long timeNanos() {
-        return has(EventBlock.FAR_TIME)
-                ? Decoder.fixedAt(array, timeOffsets[at])
-                : baseNanos + (Decoder.mediumAt(array, timeOffsets[at]) << 8 >> 8) * EventBlock.NANOS_PER_MS;
+        return times.get(at) * timeUnitNanos;
     }
 
     /** Changes with the next event. */
     public Amount value() {
-        if (!has(EventBlock.ANY_VALUE)) {
-            return value.set(Decoder.mediumAt(array, idEnds[at]), 0);
-        }
-        afterValue();
-        return value;
+        return readAmount(at, value);
     }
 
-    private Decoder afterValue() {
-        Decoder fields = new Decoder(new Bytes(array, idEnds[at], end - idEnds[at]));
-        readValue(heads[at], fields);
-        return fields;
+    /** Null if the event has none. */
+    @Nullable
+    BigDecimal amountOf(int event) {
+        Amount amount = readAmount(event, new Amount());
+        return amount.isAbsent() ? null : amount.toBigDecimal();
+    }
+
+    private Amount readAmount(int event, Amount into) {
+        int scale = scales.getInt(event);
+        if (scale >= 0) {
+            return into.set(digits.get(event), scale);
+        }
+        if (scale == ColumnWriter.ABSENT) {
+            return into.setAbsent();
+        }
+        Decoder in = new Decoder(wideAmounts);
+        in.skip(digits.getInt(event));
+        into.read(in);
+        return into;
     }
 
     public Bytes tenantBytes() {
@@ -179,18 +172,53 @@ public final class BlockReader {
     }
 
     public String source() {
-        return names.sources().decode(sources[at]).getString();
+        return names.sources().decode(sources.getInt(at)).getString();
     }
 
     public String id() {
-        return EventFormat.idText(array, idOffsets[at], idEnds[at] - idOffsets[at], !has(EventBlock.TEXT_ID));
+        int[] starts = idStarts == null ? findIdStarts() : idStarts;
+        idStarts = starts;
+        return EventFormat.idText(ids.array(), ids.offset() + starts[at], idLength(at), hasPackedId(at));
+    }
+
+    private int[] findIdStarts() {
+        int[] starts = new int[count];
+        for (int event = 1; event < count; event++) {
+            starts[event] = starts[event - 1] + idLength(event - 1);
+        }
+        return starts;
+    }
+
+    private boolean hasPackedId(int event) {
+        return idLengths.get(event) == ColumnWriter.PACKED_ID;
+    }
+
+    private int idLength(int event) {
+        return hasPackedId(event) ? EventFormat.UUID_BYTES : idLengths.getInt(event);
     }
 
     public Instant time() {
         return Instant.ofEpochSecond(0, timeNanos());
     }
 
+    /** The text as it was sent. It is put together again, so jobs use {@link #data} and {@link #attribute}. */
     public Bytes rest() {
-        return has(EventBlock.HAS_REST) ? afterValue().getBytes() : Bytes.EMPTY;
+        return rests().text(at);
+    }
+
+    /** A map of its own for each call, which stays this event's. It has the amount as {@code value}. */
+    public Map<String, @Nullable Object> data() {
+        return rests().data(at, this);
+    }
+
+    public @Nullable Object attribute(String name) {
+        return rests().attributes(at).get(name);
+    }
+
+    private RestReader rests() {
+        if (rests == null) {
+            rests = new RestReader(new Decoder(restColumns), count, names.rests());
+        }
+        return rests;
     }
 }

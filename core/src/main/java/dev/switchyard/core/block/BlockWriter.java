@@ -1,164 +1,103 @@
 package dev.switchyard.core.block;
 
 import dev.switchyard.core.partition.Fingerprints;
-import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
-import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 
 /** Writes a run of {@link EventBlock}s that share their numbering. It checks each name once, when it first meets it. */
 public final class BlockWriter {
-    /** What {@link #add} returns for an event that breaks a limit. */
-    public static final int INVALID = -1;
+    private static final int PREFETCH = 256;
 
-    private static final int MEDIUM_LIMIT = 1 << 24;
-
-    private final IdentityKey key;
-    private final Numbering series;
-    private final Numbering sources;
-    private final RecentNames recentSources;
-    private final Encoder events = new Encoder();
+    private final Numbering series = new Numbering();
+    private final Numbering sources = new Numbering();
+    private final ColumnWriter columns = new ColumnWriter();
+    private final ScannedRun single;
     private boolean fresh = true;
-    private long baseS;
 
     public BlockWriter(IdentityKey key) {
-        this.key = key;
-        series = new Numbering(key.series);
-        sources = new Numbering(key.source);
-        recentSources = new RecentNames(sources);
+        single = new ScannedRun(key);
     }
 
-    /** Times near this one take fewer bytes. It has no effect on a block that has begun. */
-    public void near(long timeS) {
-        if (events.size() == 0) {
-            baseS = timeS;
-        }
-    }
-
-    /** Appends the event and its fingerprint, and returns its bucket; or appends nothing and returns {@link #INVALID}. */
+    /** Appends the event and its fingerprint, and returns its bucket. An invalid one gets only a fingerprint. */
     public int add(EventReader event, Fingerprints fingerprints) {
-        if (!event.isValid()) {
-            return INVALID;
+        single.scan(new Bytes(event.array(), event.offset(), event.length()), fingerprints);
+        number(single);
+        if (single.bucket(0) != ScannedRun.INVALID) {
+            add(single, 0);
         }
-        int start = events.size();
-        begin(event, fingerprints);
-        return finish(series.find(series.high, series.low), start, event);
+        return single.bucket(0);
     }
 
-    /**
-     * The first half of {@link #add}, for many events in a row: it leaves out the look-up of the series, which is likely
-     * to miss the cache. An event that breaks a limit gets a meaningless fingerprint and no record.
-     *
-     * @param names takes the hash of the series
-     */
-    public void addUnnumbered(EventReader event, Fingerprints fingerprints, Fingerprints names) {
-        if (!begin(event, fingerprints)) {
-            fingerprints.add(fingerprints.size(), fingerprints.size());
+    /** Finds each event's bucket, or that it is invalid. Names of events that are never added stay defined, harmlessly. */
+    public void number(ScannedRun run) {
+        for (int from = 0; from < run.count(); from += PREFETCH) {
+            int until = Math.min(run.count(), from + PREFETCH);
+            series.prefetch(run.seriesHashes, from, until);
+            sources.prefetch(run.sourceHashes, from, until);
+            for (int event = from; event < until; event++) {
+                if (run.buckets[event] != ScannedRun.INVALID) {
+                    number(run, event);
+                }
+            }
         }
-        names.add(series.high, series.low);
     }
 
-    /** Readies the memory that numbering these series will need. */
-    public void prefetch(Fingerprints names, int from, int until) {
-        series.prefetch(names, from, until);
-    }
-
-    /** Completes an unnumbered record and returns its bucket, if its series is known; otherwise returns {@link #INVALID}. */
-    public int numberIfKnown(int recordStart, long nameHigh, long nameLow) {
-        long found = series.find(nameHigh, nameLow);
-        return found == Numbering.ABSENT ? INVALID : number(recordStart, found);
-    }
-
-    /** Completes the record whose series {@link #numberIfKnown} has just missed. If it is invalid, it must be cut out. */
-    public int numberAnew(int recordStart, EventReader event) {
-        return event.isValid() ? finish(Numbering.ABSENT, recordStart, event) : INVALID;
-    }
-
-    private boolean begin(EventReader event, Fingerprints fingerprints) {
-        byte[] raw = event.array();
-        long source = recentSources.find(raw, event.sourceKeyOffset(), event.sourceKeyLength());
-        if (source == Numbering.ABSENT ? !event.isValid() : !event.isValidBesideNames()) {
-            return false;
+    private void number(ScannedRun run, int event) {
+        long found = series.find(run.seriesHashes.high(event), run.seriesHashes.low(event));
+        long source = sources.find(run.sourceHashes.high(event), run.sourceHashes.low(event));
+        if (found == Numbering.ABSENT || source == Numbering.ABSENT) {
+            EventReader names = run.reread(event);
+            if (!names.isValid()) {
+                run.buckets[event] = ScannedRun.INVALID;
+                return;
+            }
+            found = found != Numbering.ABSENT ? found : defineSeries(run, event, names);
+            source = source != Numbering.ABSENT ? source : defineSource(run, event, names);
         }
-        if (source == Numbering.ABSENT) {
-            source = sources.define(raw, event.sourceKeyOffset(), event.sourceKeyLength(), 0);
-        }
-        series.hash(raw, event.keyOffset(), event.seriesLength());
-        write(event, source);
-        key.fingerprint(
-                series.high + sources.high,
-                series.low + sources.low,
-                raw,
-                event.idOffset(),
-                event.idLength(),
-                event.hasPackedId(),
-                fingerprints);
-        return true;
+        run.series[event] = (int) found & EventBlock.NUMBER_MASK;
+        run.sources[event] = (int) source;
+        run.buckets[event] = (int) (found >>> 20);
     }
 
-    private int finish(long found, int recordStart, EventReader event) {
-        return number(
-                recordStart,
-                found != Numbering.ABSENT
-                        ? found
-                        : series.define(event.array(), event.keyOffset(), event.seriesLength(), event.bucket()));
+    private long defineSeries(ScannedRun run, int event, EventReader names) {
+        return series.define(
+                run.seriesHashes.high(event),
+                run.seriesHashes.low(event),
+                run.array,
+                names.keyOffset(),
+                names.seriesLength(),
+                names.bucket());
     }
 
-    private int number(int recordStart, long found) {
-        byte[] records = events.array();
-        int number = (int) found & EventBlock.NUMBER_MASK;
-        records[recordStart] = (byte) number;
-        records[recordStart + 1] = (byte) (number >>> 8);
-        records[recordStart + 2] |= (byte) (number >>> 16);
-        return (int) (found >>> 20);
+    private long defineSource(ScannedRun run, int event, EventReader names) {
+        return sources.define(
+                run.sourceHashes.high(event),
+                run.sourceHashes.low(event),
+                run.array,
+                names.sourceKeyOffset(),
+                names.sourceKeyLength(),
+                0);
     }
 
-    private void write(EventReader event, long source) {
-        long baseNanos = baseS * EventFormat.NANOS_PER_SECOND;
-        long ms = (event.timeNanos() - baseNanos) / EventBlock.NANOS_PER_MS;
-        boolean nearTime = ms == ms << 40 >> 40 && baseNanos + ms * EventBlock.NANOS_PER_MS == event.timeNanos();
-        Amount value = event.value();
-        boolean smallValue = value.isNarrow()
-                && !value.isAbsent()
-                && value.scale() == 0
-                && value.unscaled() >= 0
-                && value.unscaled() < MEDIUM_LIMIT;
-        Bytes rest = event.rest();
-        events.putMedium((nearTime ? 0 : EventBlock.FAR_TIME)
-                | (event.hasPackedId() ? 0 : EventBlock.TEXT_ID)
-                | (smallValue ? 0 : EventBlock.ANY_VALUE)
-                | (rest.isEmpty() ? 0 : EventBlock.HAS_REST));
-        events.putVarint(source);
-        if (nearTime) {
-            events.putMedium((int) ms);
+    /** Appends a valid event of the run that this writer has just numbered. */
+    public void add(ScannedRun run, int event) {
+        int[] places = run.places;
+        int at = ScannedRun.PLACES * event;
+        columns.addNames(run.series[event], run.sources[event]);
+        columns.addTime(run.timesNanos()[event]);
+        columns.addId(run.array, places[at + ScannedRun.ID], run.idLength(event), run.hasPackedId(event));
+        if (places[at + ScannedRun.SCALE] == ColumnWriter.WIDE) {
+            columns.addAmount(run.reread(event).value());
         } else {
-            events.putFixed(event.timeNanos());
+            columns.addNarrowAmount(places[at + ScannedRun.SCALE], run.unscaled[event]);
         }
-        if (event.hasPackedId()) {
-            events.putFixed(Decoder.fixedAt(event.array(), event.idOffset()));
-            events.putFixed(Decoder.fixedAt(event.array(), event.idOffset() + Long.BYTES));
-        } else {
-            events.putBytes(event.array(), event.idOffset(), event.idLength());
-        }
-        if (smallValue) {
-            events.putMedium((int) value.unscaled());
-        } else {
-            value.write(events);
-        }
-        if (!rest.isEmpty()) {
-            events.putBytes(rest);
-        }
+        int sender = run.sources[event] * 31 + places[at + ScannedRun.METER_HINT];
+        columns.rests.add(run.array, places[at + ScannedRun.REST], places[at + ScannedRun.REST_LENGTH], sender);
     }
 
-    /** The block's events so far. Whole records may be cut out of it: their names stay defined, which does no harm. */
-    public Encoder events() {
-        return events;
-    }
-
+    /** About how large the block is so far. */
     public int bytes() {
-        return events.size() + series.definedBytes() + sources.definedBytes();
+        return columns.bytes() + series.definedBytes() + sources.definedBytes();
     }
 
     /**
@@ -167,13 +106,14 @@ public final class BlockWriter {
      * @param renumber whether the next block must be readable without this one
      */
     public EventBlock take(boolean renumber) {
-        EventBlock block = new EventBlock(fresh, baseS, series.takeDefined(), sources.takeDefined(), events.bytes());
-        events.truncate(0);
+        RestWriter rests = columns.rests;
+        EventBlock block = new EventBlock(
+                fresh, series.takeDefined(), sources.takeDefined(), rests.takeShapes(), rests.takeWords(), columns.take());
         fresh = renumber || series.isNearlyFull() || sources.isNearlyFull();
         if (fresh) {
             series.clear();
             sources.clear();
-            recentSources.clear();
+            rests.renumber();
         }
         return block;
     }

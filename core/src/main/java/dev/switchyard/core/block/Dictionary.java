@@ -1,9 +1,9 @@
 package dev.switchyard.core.block;
 
-/** The names that a run of blocks has defined since its numbering last started. */
-public record Dictionary(Names series, Names sources) {
+/** What a run of blocks has defined since its numbering last started. */
+public record Dictionary(Names series, Names sources, RestNames rests) {
     public static Dictionary empty() {
-        return new Dictionary(new Names(2), new Names(1));
+        return new Dictionary(new Names(2), new Names(1), new RestNames());
     }
 
     /** The dictionary in which to read the next block: this one, grown, or a new one. */
@@ -11,6 +11,7 @@ public record Dictionary(Names series, Names sources) {
         Dictionary next = block.fresh() ? empty() : this;
         next.series.define(block.series());
         next.sources.define(block.sources());
+        next.rests.define(block);
         return next;
     }
 }

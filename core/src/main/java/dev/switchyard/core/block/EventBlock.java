@@ -3,50 +3,54 @@ package dev.switchyard.core.block;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.MalformedException;
 
 /**
- * Events as the log stores them. Names are given once and then referred to by number, which more than halves the bytes
- * and spares every reader a hash look-up for each event.
- *
- * <pre>
- * head    3 bytes: the series' number (20 bits), then the flags below
- * source  varint number
- * time    3 bytes of signed milliseconds from baseS; with FAR_TIME, 8 bytes of Unix nanoseconds
- * id      16 bytes of UUID; with TEXT_ID, a varint length and UTF-8
- * value   3 bytes of a whole number; with ANY_VALUE, an {@link Amount}
- * rest    with HAS_REST, a varint length and JSON
- * </pre>
+ * Events as the log stores them: in columns, so that each reader touches only what it needs. Names, the keys of
+ * {@code data} and its common values are given once, and then referred to by number. {@link ColumnWriter} has the layout.
  *
  * @param fresh whether numbering starts again here; otherwise it goes on from the block before
  * @param series the tenants and meters that get the next numbers, as {@link EventFormat} spells them
  * @param sources likewise
+ * @param shapes likewise; see {@link Shape}
+ * @param words likewise, JSON values
+ * @param events empty if it has none
  */
-public record EventBlock(boolean fresh, long baseS, Bytes series, Bytes sources, Bytes events) {
+public record EventBlock(boolean fresh, Bytes series, Bytes sources, Bytes shapes, Bytes words, Bytes events) {
+    public static final EventBlock EMPTY =
+            new EventBlock(true, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY);
+
     static final int NUMBER_MASK = (1 << 20) - 1;
-    static final int FAR_TIME = 1 << 20;
-    static final int TEXT_ID = 1 << 21;
-    static final int ANY_VALUE = 1 << 22;
-    static final int HAS_REST = 1 << 23;
-    static final long NANOS_PER_MS = 1_000_000;
+
+    private static final int FRESH = 1;
+    /** Without it, the block is in the {@link RowFormat}. */
+    private static final int IN_COLUMNS = 2;
 
     public int bytes() {
-        return series.length() + sources.length() + events.length();
+        return series.length() + sources.length() + shapes.length() + words.length() + events.length();
     }
 
     public void write(Encoder out) {
-        out.putBoolean(fresh)
-                .putVarint(baseS)
-                .putBytes(series)
-                .putBytes(sources)
-                .putBytes(events);
+        out.putByte(IN_COLUMNS | (fresh ? FRESH : 0)).putBytes(series).putBytes(sources);
+        out.putBytes(shapes).putBytes(words).putBytes(events);
     }
 
     public static EventBlock read(Decoder in) {
-        return new EventBlock(in.getBoolean(), in.getVarint(), in.getBytes(), in.getBytes(), in.getBytes());
+        int flags = in.getByte();
+        if (flags > (IN_COLUMNS | FRESH)) {
+            throw new MalformedException("a block of events has a format that this release does not know");
+        }
+        boolean fresh = (flags & FRESH) != 0;
+        return (flags & IN_COLUMNS) == 0
+                ? RowFormat.read(fresh, in)
+                : new EventBlock(fresh, in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes());
     }
 
     /** One that does not keep a whole log entry in memory. */
     public EventBlock copy() {
-        return new EventBlock(fresh, baseS, Bytes.of(series.copy()), Bytes.of(sources.copy()), Bytes.of(events.copy()));
+        Encoder out = new Encoder(bytes() + 32);
+        write(out);
+        return read(new Decoder(out.bytes()));
     }
 }

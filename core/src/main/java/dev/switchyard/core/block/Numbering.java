@@ -14,7 +14,6 @@ final class Numbering {
 
     private static final long CHECK = 0xFFFFFFFF00000000L;
 
-    private final IdentityKey.Pair key;
     private final Encoder defined = new Encoder();
     /** Pairs of words: the high hash; then half the low hash, a note of 12 bits and the number. */
     private long[] slots = new long[16];
@@ -24,30 +23,8 @@ final class Numbering {
 
     /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
     long touched;
-    /** Of the name last hashed or looked up. */
-    long high;
-
-    long low;
-
-    Numbering(IdentityKey.Pair key) {
-        this.key = key;
-    }
-
     /** The note shifted left by 20, plus the number; or {@link #ABSENT}. */
-    long find(byte[] name, int offset, int length) {
-        hash(name, offset, length);
-        return find(high, low);
-    }
-
-    void hash(byte[] name, int offset, int length) {
-        high = key.high().hashBytesToLong(name, offset, length);
-        low = key.low().hashBytesToLong(name, offset, length);
-    }
-
-    /** For a name that was hashed earlier. */
-    long find(long nameHigh, long nameLow) {
-        high = nameHigh;
-        low = nameLow;
+    long find(long high, long low) {
         long entry = slots[slot(high, check(low)) + 1];
         return entry == 0 ? ABSENT : entry & ~CHECK;
     }
@@ -61,8 +38,8 @@ final class Numbering {
         touched = sum;
     }
 
-    /** Numbers the name that {@link #find} has just missed, and returns what it will find from now on. */
-    long define(byte[] name, int offset, int length, int note) {
+    /** Numbers a name that {@link #find} has missed, and returns what it will find from now on. */
+    long define(long high, long low, byte[] name, int offset, int length, int note) {
         long found = (long) note << 20 | size;
         put(high, check(low) | found);
         defined.putRaw(name, offset, length);

@@ -1,7 +1,6 @@
 package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.EventBlock;
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 
@@ -14,7 +13,7 @@ import dev.switchyard.protocol.Encoder;
  */
 public record Backfill(long recordedThrough, long earliestS, EventBlock events) {
     public static final Backfill NONE =
-            new Backfill(0, Long.MAX_VALUE, new EventBlock(true, 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY));
+            new Backfill(0, Long.MAX_VALUE, EventBlock.EMPTY);
 
     boolean hasEvents() {
         return !events.events().isEmpty();

@@ -21,7 +21,6 @@ final class BackfillWriter {
 
     void add(EventReader event, Fingerprints fingerprints) {
         block = block == null ? new BlockWriter(key) : block;
-        block.near(Math.max(0, event.timeS()));
         block.add(event, fingerprints);
         earliestS = Math.min(earliestS, event.timeS());
         bytes += event.length();

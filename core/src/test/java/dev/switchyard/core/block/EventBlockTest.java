@@ -9,12 +9,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
 import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.protocol.Bytes;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class EventBlockTest {
+    private static final List<String> ODD_VALUES = List.of(
+            "0", "-0", "-0.0", "0.50", "1e3", "true", "null", "[]", "{}", "[1,{\"a\":\"]\"}]", "\"\\\\\"", "\"\\u00e9\"");
+
     private final RandomEvents events = new RandomEvents(1);
     private final BlockWriter writer = new BlockWriter(KEY);
 
@@ -22,7 +33,6 @@ class EventBlockTest {
     void aRunOfBlocksGivesBackEveryEventAndItsFingerprint() {
         Dictionary names = Dictionary.empty();
         for (int i = 0; i < 200; i++) {
-            // Three bytes of milliseconds reach 8,388 s.
             List<Sample> written = events.next(i % 7 * 20, 500, 10_000);
             Fingerprints atWriter = new Fingerprints();
             EventBlock block = block(writer, written, i % 50 == 49, atWriter);
@@ -59,6 +69,107 @@ class EventBlockTest {
             assertHolds(new BlockReader(block, names), written.subList(0, 10), false);
         }
         assertThat(fresh).isEqualTo(2);
+    }
+
+    @Test
+    void anyRestComesBackAsItWasSpelledAndReadsAsItsJsonDoes() {
+        Random random = new Random(1);
+        Dictionary names = Dictionary.empty();
+        for (int i = 0; i < 60; i++) {
+            int variety = i % 20;
+            List<Sample> written = Stream.generate(() -> withRest(object(random, variety, 0)))
+                    .limit(random.nextInt(1500))
+                    .toList();
+            EventBlock block = block(writer, written, i % 7 == 6, new Fingerprints());
+            names = names.with(block);
+
+            assertHolds(new BlockReader(block, names), written);
+            BlockReader reader = new BlockReader(block, names);
+            for (Sample event : written) {
+                reader.next();
+                assertReadsAs((Map<?, ?>) JsonValues.parse(Bytes.utf8(event.rest())), reader);
+            }
+        }
+    }
+
+    @Test
+    void aRestThatIsNoJsonComesBackAsItWas() {
+        Random random = new Random(2);
+        List<Sample> written = new ArrayList<>();
+        for (int i = 0; i < 20_000; i++) {
+            StringBuilder rest = new StringBuilder(object(random, 1 + i % 3, 0));
+            int at = random.nextInt(rest.length());
+            String damage = "\"\\{}[],: -.0\1".substring(i % 13, i % 13 + i % 2);
+            written.add(withRest(rest.replace(at, at + random.nextInt(2), damage).toString()));
+        }
+
+        assertHolds(BlockReader.alone(block(writer, written, true, new Fingerprints())), written);
+    }
+
+    @Test
+    void aJobMayKeepAndChangeTheDataOfAnEvent() {
+        List<Sample> written = List.of(withRest("{\"data\":{\"k\":1,\"l\":2}}"), withRest("{\"data\":{\"k\":3,\"l\":4}}"));
+        BlockReader reader = BlockReader.alone(block(writer, written, true, new Fingerprints()));
+        reader.next();
+        Map<String, Object> first = reader.data();
+        reader.next();
+
+        first.remove("l");
+        first.put("m", true);
+
+        assertThat(first).isEqualTo(Map.of("k", BigDecimal.ONE, "m", true, "value", BigDecimal.TEN));
+        assertThat(reader.data()).containsOnlyKeys("k", "l", "value");
+    }
+
+    @Test
+    void anOrdinaryEventWithFourFieldsOfDataTakesUnder40Bytes() {
+        Random random = new Random(3);
+        List<Sample> written = IntStream.range(0, 20_000)
+                .mapToObj(i -> new Sample(
+                        "tenant-" + random.nextInt(500),
+                        "m",
+                        "edge-" + random.nextInt(500),
+                        new UUID(random.nextLong(), random.nextLong()).toString(),
+                        1_000_000L * random.nextInt(900_000),
+                        BigDecimal.valueOf(random.nextInt(10_000), 2),
+                        "{\"data\":{\"region\":\"r%d\",\"cached\":%b,\"host\":\"vm-%08x\",\"ms\":%d}}"
+                                .formatted(i % 7, i % 3 == 0, random.nextInt(), random.nextInt(4096))))
+                .toList();
+
+        assertThat(block(writer, written, true, new Fingerprints()).bytes()).isLessThan(40 * written.size());
+    }
+
+    private static void assertReadsAs(Map<?, ?> rest, BlockReader reader) {
+        Map<Object, Object> data = new LinkedHashMap<>(rest.get("data") instanceof Map<?, ?> members ? members : Map.of());
+        data.put("value", BigDecimal.TEN);
+        rest.forEach((name, value) -> assertThat(reader.attribute((String) name)).isEqualTo(value));
+        data.forEach((name, value) -> assertThat(reader.data().get(name)).isEqualTo(value));
+        assertThat(List.<Object>copyOf(reader.data().entrySet())).isEqualTo(List.copyOf(data.entrySet()));
+    }
+
+    /** The greater the variety, the more shapes. */
+    private static String object(Random random, int variety, int depth) {
+        List<String> members = new ArrayList<>();
+        String space = variety > 2 && random.nextBoolean() ? " " : "";
+        for (int key = variety == 19 && depth == 1 ? 70 : 2 + random.nextInt(1 + variety / 4); key > 0; key--) {
+            boolean nested = key == 1 && depth < (variety == 18 ? 6 : 2) && random.nextInt(10) >= variety % 3;
+            String name = key == 1 && depth == 0 ? "data" : "k\\\"" + key + random.nextInt(1 + variety / 2);
+            members.add('"' + name + "\":" + space + (nested ? object(random, variety, depth + 1) : value(random, variety)) + space);
+        }
+        return "{" + String.join("," + space, members) + "}";
+    }
+
+    private static String value(Random random, int variety) {
+        return switch (random.nextInt(Math.min(4, 1 + variety))) {
+            case 0 -> "\"vm-" + random.nextInt(100_000) + (variety % 2 == 0 ? "" : "é\\n") + '"';
+            case 1 -> BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(4)).toPlainString();
+            case 2 -> '"' + "x".repeat(random.nextInt(80)) + '"';
+            default -> ODD_VALUES.get(random.nextInt(ODD_VALUES.size()));
+        };
+    }
+
+    private static Sample withRest(String rest) {
+        return new Sample("t", "m", "s", "i", 0, BigDecimal.TEN, rest);
     }
 
     @Test

@@ -190,15 +190,19 @@ class ParkingTest {
 
     private Verdicts send(String tenant, int count, int bytes, long aheadS) {
         long timeNanos = EventFormat.nanos(timeline.timeS() + aheadS, 0);
-        String rest = "{\"p\":\"" + "x".repeat(bytes) + "\"}";
         List<Verdicts> replies = new ArrayList<>();
         Bytes run = RandomEvents.encode(IntStream.range(0, count)
                 .mapToObj(
-                        i -> new RandomEvents.Sample(tenant, "m", "s", "id-" + ids++, timeNanos, BigDecimal.ONE, rest))
+                        i -> new RandomEvents.Sample(tenant, "m", "s", "id-" + ids++, timeNanos, BigDecimal.ONE, rest(bytes)))
                 .toList());
         leader.submit(run, timeline.timeS() * 1000, 0, replies::add);
         settle();
         return replies.get(0);
+    }
+
+    /** The values start differently, or a block would hold their common part once. */
+    private String rest(int bytes) {
+        return "{\"p\":\"" + ids % 10 + "x".repeat(bytes) + "\"}";
     }
 
     private void tick() {

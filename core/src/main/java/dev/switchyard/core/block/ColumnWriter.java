@@ -1,0 +1,113 @@
+package dev.switchyard.core.block;
+
+import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+
+/**
+ * Gathers the events of one block. Each event adds to every column once. Columns of numbers are {@link PackedNumbers}.
+ *
+ * <pre>
+ * count     varint
+ * series    numbers
+ * sources   numbers
+ * times     a varint unit in nanoseconds; then numbers of such units since 1970
+ * amounts   numbers of scales, or ABSENT or WIDE; numbers of digits, or places in the bytes that follow; bytes of wide amounts
+ * ids       numbers of lengths, or PACKED_ID for 16 bytes of UUID; bytes
+ * rests     see {@link RestWriter}
+ * padding   8 bytes, so that the last number can be read with one load
+ * </pre>
+ */
+final class ColumnWriter {
+    static final int ABSENT = -1;
+    static final int WIDE = -2;
+    static final int PACKED_ID = 0;
+
+    /** About what an event's numbers take. */
+    private static final int NUMBER_BYTES = 10;
+
+    final RestWriter rests = new RestWriter();
+
+    private final NumberColumn series = new NumberColumn();
+    private final NumberColumn sources = new NumberColumn();
+    private final NumberColumn times = new NumberColumn();
+    private final NumberColumn scales = new NumberColumn();
+    private final NumberColumn digits = new NumberColumn();
+    private final NumberColumn idLengths = new NumberColumn();
+    private final Encoder wideAmounts = new Encoder();
+    private final Encoder ids = new Encoder();
+    private final Encoder out = new Encoder();
+    private long timeUnitNanos = 1_000_000;
+
+    void addNames(int seriesNumber, int sourceNumber) {
+        series.add(seriesNumber);
+        sources.add(sourceNumber);
+    }
+
+    void addTime(long nanos) {
+        if (nanos % 1_000_000 != 0) {
+            timeUnitNanos = Math.min(timeUnitNanos, nanos % 1000 == 0 ? 1000 : 1);
+        }
+        times.add(nanos);
+    }
+
+    void addAmount(Amount amount) {
+        if (amount.isNarrow()) {
+            addNarrowAmount(scaleOf(amount), amount.unscaled());
+        } else {
+            addNarrowAmount(WIDE, wideAmounts.size());
+            amount.write(wideAmounts);
+        }
+    }
+
+    static int scaleOf(Amount amount) {
+        return !amount.isNarrow() ? WIDE : amount.isAbsent() ? ABSENT : amount.scale();
+    }
+
+    void addNarrowAmount(int scale, long unscaled) {
+        scales.add(scale);
+        digits.add(unscaled);
+    }
+
+    void addId(byte[] array, int offset, int length, boolean packed) {
+        idLengths.add(packed ? PACKED_ID : length);
+        ids.putRaw(array, offset, length);
+    }
+
+    /** About how large the block is so far. */
+    int bytes() {
+        return NUMBER_BYTES * series.size() + ids.size() + wideAmounts.size() + rests.bytes();
+    }
+
+    /** Ends the block. The result is valid until the next is taken. */
+    Bytes take() {
+        if (series.size() == 0) {
+            return Bytes.EMPTY;
+        }
+        out.truncate(0);
+        out.putVarint(series.size());
+        series.writeTo(out);
+        sources.writeTo(out);
+        writeTimes();
+        scales.writeTo(out);
+        digits.writeTo(out);
+        move(wideAmounts);
+        idLengths.writeTo(out);
+        move(ids);
+        rests.writeTo(out);
+        return out.putFixed(0).bytes();
+    }
+
+    private void writeTimes() {
+        for (long unit = timeUnitNanos; unit > 1; unit /= 1000) {
+            times.divideByThousand();
+        }
+        times.writeTo(out.putVarint(timeUnitNanos));
+        timeUnitNanos = 1_000_000;
+    }
+
+    private void move(Encoder column) {
+        out.putBytes(column.bytes());
+        column.truncate(0);
+    }
+}

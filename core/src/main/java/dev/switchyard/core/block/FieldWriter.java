@@ -1,0 +1,143 @@
+package dev.switchyard.core.block;
+
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Words;
+import java.util.Arrays;
+
+/**
+ * Gathers the values at one place in a {@link Shape}. Each is a kind and a number, from which its spelling can be made again.
+ *
+ * <pre>
+ * prefix   bytes that every text starts with
+ * texts    bytes of the texts, without that prefix, and a STRING also without its quotes
+ * kinds    numbers: WORD, STRING, JSON, or DECIMAL plus a scale
+ * numbers  the number of a common word; the whole length of a text; or a decimal's digits
+ * </pre>
+ */
+final class FieldWriter {
+    static final int WORD = 0;
+    static final int STRING = 1;
+    static final int JSON = 2;
+    static final int DECIMAL = 3;
+
+    /** A field with more values than this is no list of choices, and looking its values up would seldom pay. */
+    private static final int MAX_NEW_WORDS = 512;
+
+    private static final int MAX_DECIMAL_BYTES = 17;
+    /** About what a kind and a number take. */
+    private static final int NUMBER_BYTES = 2;
+
+    private NumberColumn kinds = new NumberColumn();
+    private NumberColumn numbers = new NumberColumn();
+    private Encoder texts = new Encoder(0);
+    private boolean hasText;
+    private int prefixLength;
+    private int newWords;
+
+    static boolean isText(long kind) {
+        return kind == STRING || kind == JSON;
+    }
+
+    /** Returns about how many bytes the value takes. */
+    int add(byte[] json, int from, int end, CommonWords words) {
+        byte first = json[from];
+        if (first >= '-' && first <= '9' && addDecimal(json, from, end)) {
+            return NUMBER_BYTES;
+        }
+        if (newWords < MAX_NEW_WORDS && end - from <= CommonWords.MAX_WORD_BYTES) {
+            int known = words.size();
+            int word = words.number(json, from, end - from);
+            if (word != CommonWords.ABSENT) {
+                newWords += words.size() - known;
+                kinds.add(WORD);
+                numbers.add(word);
+                return NUMBER_BYTES;
+            }
+        }
+        return first == '"' ? addText(STRING, json, from + 1, end - from - 2) : addText(JSON, json, from, end - from);
+    }
+
+    /** Takes only a number that is spelled as its digits and scale would be. */
+    private boolean addDecimal(byte[] json, int from, int end) {
+        long word = Words.at(json, from);
+        int length = end - from;
+        if (length <= Words.leadingDigits(word) && (length == 1 || json[from] != '0')) {
+            kinds.add(DECIMAL);
+            numbers.add(Words.number(word, length));
+            return true;
+        }
+        return length <= MAX_DECIMAL_BYTES && addLongDecimal(json, from, end);
+    }
+
+    private boolean addLongDecimal(byte[] json, int from, int end) {
+        int start = json[from] == '-' ? from + 1 : from;
+        int point = end;
+        long digits = 0;
+        for (int at = start; at < end; at++) {
+            if (json[at] >= '0' && json[at] <= '9') {
+                digits = digits * 10 + json[at] - '0';
+            } else if (json[at] == '.' && point == end && at < end - 1) {
+                point = at;
+            } else {
+                return false;
+            }
+        }
+        if (point == start || (json[start] == '0' && point > start + 1) || (start > from && digits == 0)) {
+            return false;
+        }
+        kinds.add(DECIMAL + Math.max(0L, end - point - 1L));
+        numbers.add(start > from ? -digits : digits);
+        return true;
+    }
+
+    int addText(int kind, byte[] json, int from, int length) {
+        if (!hasText) {
+            hasText = true;
+            prefixLength = length;
+        } else if (length < prefixLength || !Words.same(json, from, texts.array(), 0, prefixLength)) {
+            prefixLength = Arrays.mismatch(json, from, from + length, texts.array(), 0, prefixLength);
+        }
+        kinds.add(kind);
+        numbers.add(length);
+        texts.putRaw(json, from, length);
+        return NUMBER_BYTES + length;
+    }
+
+    /** Empties the field. */
+    void writeTo(Encoder out) {
+        int textCount = 0;
+        for (int row = 0; prefixLength > 0 && row < kinds.size(); row++) {
+            textCount += isText(kinds.get(row)) ? 1 : 0;
+        }
+        out.putBytes(texts.array(), 0, prefixLength);
+        out.putVarint(texts.size() - (long) textCount * prefixLength);
+        if (prefixLength == 0) {
+            out.putRaw(texts.bytes());
+        } else {
+            writeWithoutPrefix(out);
+        }
+        kinds.writeTo(out);
+        numbers.writeTo(out);
+        texts.truncate(0);
+        hasText = false;
+        prefixLength = 0;
+    }
+
+    private void writeWithoutPrefix(Encoder out) {
+        int from = 0;
+        for (int row = 0; row < kinds.size(); row++) {
+            if (isText(kinds.get(row))) {
+                int length = (int) numbers.get(row);
+                out.putRaw(texts.array(), from + prefixLength, length - prefixLength);
+                from += length;
+            }
+        }
+    }
+
+    /** Lets go of the buffers of an empty field. */
+    void shrink() {
+        kinds = new NumberColumn();
+        numbers = new NumberColumn();
+        texts = new Encoder(0);
+    }
+}

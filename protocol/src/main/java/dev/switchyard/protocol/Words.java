@@ -1,0 +1,72 @@
+package dev.switchyard.protocol;
+
+/** Looks at text eight bytes at a time. For the short strings of an event, that beats the JDK's general routines. */
+public final class Words {
+    public static final long ONES = 0x0101010101010101L;
+    public static final long HIGH_BITS = ONES << 7;
+
+    private Words() {}
+
+    /** Eight bytes with the first one lowest, and zeros past the array's end. */
+    public static long at(byte[] array, int offset) {
+        return offset <= array.length - Long.BYTES ? Decoder.fixedAt(array, offset) : lastBytes(array, offset);
+    }
+
+    private static long lastBytes(byte[] array, int offset) {
+        long word = 0;
+        for (int at = array.length - 1; at >= offset; at--) {
+            word = word << Byte.SIZE | (array[at] & 0xFF);
+        }
+        return word;
+    }
+
+    /** Keeps a word's first bytes: none for 0 or less, and all for 8 or more. */
+    public static long mask(int bytes) {
+        return bytes >= Long.BYTES ? -1 : (1L << (Math.max(0, bytes) * Byte.SIZE)) - 1;
+    }
+
+    /** Sets the high bit of the first byte that equals this one. It may also mark later bytes that do not. */
+    public static long mark(long word, char wanted) {
+        long zeroed = word ^ (ONES * wanted);
+        return (zeroed - ONES) & ~zeroed & HIGH_BITS;
+    }
+
+    /** Which byte has the first mark; 8 if none has. */
+    public static int first(long marks) {
+        return Long.numberOfTrailingZeros(marks) >>> 3;
+    }
+
+    /** How many of a word's bytes are digits, before the first that is not. */
+    public static int leadingDigits(long word) {
+        long values = word ^ (ONES * '0');
+        // A byte over 9 gets its high bit. A carry can mark only later bytes.
+        return first((values | (values + ONES * 0x76)) & HIGH_BITS);
+    }
+
+    /** The number that a word's first 1 to 8 bytes spell, which must be digits. */
+    public static int number(long word, int digits) {
+        long values = (word ^ (ONES * '0')) << (Long.SIZE - digits * Byte.SIZE);
+        long pairs = (values * 10 + (values >>> 8)) & 0x00FF00FF00FF00FFL;
+        long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+        return (int) (quads * 10_000 + (quads >>> 32));
+    }
+
+    public static boolean isAscii(byte[] array, int offset, int length) {
+        long all = 0;
+        int done = 0;
+        for (; length - done > Long.BYTES; done += Long.BYTES) {
+            all |= Decoder.fixedAt(array, offset + done);
+        }
+        return ((all | (at(array, offset + done) & mask(length - done))) & HIGH_BITS) == 0;
+    }
+
+    public static boolean same(byte[] one, int oneOffset, byte[] other, int otherOffset, int length) {
+        long difference = 0;
+        int done = 0;
+        for (; length - done > Long.BYTES; done += Long.BYTES) {
+            difference |= Decoder.fixedAt(one, oneOffset + done) ^ Decoder.fixedAt(other, otherOffset + done);
+        }
+        long last = at(one, oneOffset + done) ^ at(other, otherOffset + done);
+        return (difference | (last & mask(length - done))) == 0;
+    }
+}
