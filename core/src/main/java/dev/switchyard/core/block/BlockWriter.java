@@ -108,7 +108,12 @@ public final class BlockWriter {
     public EventBlock take(boolean renumber) {
         RestWriter rests = columns.rests;
         EventBlock block = new EventBlock(
-                fresh, series.takeDefined(), sources.takeDefined(), rests.takeShapes(), rests.takeWords(), columns.take());
+                fresh,
+                series.takeDefined(),
+                sources.takeDefined(),
+                rests.takeShapes(),
+                rests.takeWords(),
+                columns.take());
         fresh = renumber || series.isNearlyFull() || sources.isNearlyFull();
         if (fresh) {
             series.clear();

@@ -74,7 +74,8 @@ final class FieldReader {
     private int[] findStarts() {
         int[] found = new int[rows + 1];
         for (int row = 0; row < rows; row++) {
-            found[row + 1] = found[row] + (FieldWriter.isText(kinds.get(row)) ? numbers.getInt(row) - prefix.length() : 0);
+            found[row + 1] =
+                    found[row] + (FieldWriter.isText(kinds.get(row)) ? numbers.getInt(row) - prefix.length() : 0);
         }
         return found;
     }

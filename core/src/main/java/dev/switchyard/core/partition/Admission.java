@@ -66,7 +66,8 @@ final class Admission {
      * @param finished the search that this run has waited for, if any
      */
     @Nullable
-    Verdicts judge(Bytes events, long logTimeS, long realTimeMs, Verdict ifLate, @Nullable Search finished, Draft draft) {
+    Verdicts judge(
+            Bytes events, long logTimeS, long realTimeMs, Verdict ifLate, @Nullable Search finished, Draft draft) {
         fingerprints.clear();
         run.scan(events, fingerprints);
         if (run.count() > valid.length) {

@@ -12,8 +12,7 @@ import dev.switchyard.protocol.Encoder;
  * @param events too late for their windows, and in no total; the block stands alone
  */
 public record Backfill(long recordedThrough, long earliestS, EventBlock events) {
-    public static final Backfill NONE =
-            new Backfill(0, Long.MAX_VALUE, EventBlock.EMPTY);
+    public static final Backfill NONE = new Backfill(0, Long.MAX_VALUE, EventBlock.EMPTY);
 
     boolean hasEvents() {
         return !events.events().isEmpty();

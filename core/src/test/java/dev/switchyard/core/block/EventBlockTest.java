@@ -24,7 +24,18 @@ import org.junit.jupiter.api.Test;
 
 class EventBlockTest {
     private static final List<String> ODD_VALUES = List.of(
-            "0", "-0", "-0.0", "0.50", "1e3", "true", "null", "[]", "{}", "[1,{\"a\":\"]\"}]", "\"\\\\\"", "\"\\u00e9\"");
+            "0",
+            "-0",
+            "-0.0",
+            "0.50",
+            "1e3",
+            "true",
+            "null",
+            "[]",
+            "{}",
+            "[1,{\"a\":\"]\"}]",
+            "\"\\\\\"",
+            "\"\\u00e9\"");
 
     private final RandomEvents events = new RandomEvents(1);
     private final BlockWriter writer = new BlockWriter(KEY);
@@ -100,7 +111,8 @@ class EventBlockTest {
             StringBuilder rest = new StringBuilder(object(random, 1 + i % 3, 0));
             int at = random.nextInt(rest.length());
             String damage = "\"\\{}[],: -.0\1".substring(i % 13, i % 13 + i % 2);
-            written.add(withRest(rest.replace(at, at + random.nextInt(2), damage).toString()));
+            written.add(
+                    withRest(rest.replace(at, at + random.nextInt(2), damage).toString()));
         }
 
         assertHolds(BlockReader.alone(block(writer, written, true, new Fingerprints())), written);
@@ -108,7 +120,8 @@ class EventBlockTest {
 
     @Test
     void aJobMayKeepAndChangeTheDataOfAnEvent() {
-        List<Sample> written = List.of(withRest("{\"data\":{\"k\":1,\"l\":2}}"), withRest("{\"data\":{\"k\":3,\"l\":4}}"));
+        List<Sample> written =
+                List.of(withRest("{\"data\":{\"k\":1,\"l\":2}}"), withRest("{\"data\":{\"k\":3,\"l\":4}}"));
         BlockReader reader = BlockReader.alone(block(writer, written, true, new Fingerprints()));
         reader.next();
         Map<String, Object> first = reader.data();
@@ -140,9 +153,11 @@ class EventBlockTest {
     }
 
     private static void assertReadsAs(Map<?, ?> rest, BlockReader reader) {
-        Map<Object, Object> data = new LinkedHashMap<>(rest.get("data") instanceof Map<?, ?> members ? members : Map.of());
+        Map<Object, Object> data =
+                new LinkedHashMap<>(rest.get("data") instanceof Map<?, ?> members ? members : Map.of());
         data.put("value", BigDecimal.TEN);
-        rest.forEach((name, value) -> assertThat(reader.attribute((String) name)).isEqualTo(value));
+        rest.forEach(
+                (name, value) -> assertThat(reader.attribute((String) name)).isEqualTo(value));
         data.forEach((name, value) -> assertThat(reader.data().get(name)).isEqualTo(value));
         assertThat(List.<Object>copyOf(reader.data().entrySet())).isEqualTo(List.copyOf(data.entrySet()));
     }
@@ -154,7 +169,8 @@ class EventBlockTest {
         for (int key = variety == 19 && depth == 1 ? 70 : 2 + random.nextInt(1 + variety / 4); key > 0; key--) {
             boolean nested = key == 1 && depth < (variety == 18 ? 6 : 2) && random.nextInt(10) >= variety % 3;
             String name = key == 1 && depth == 0 ? "data" : "k\\\"" + key + random.nextInt(1 + variety / 2);
-            members.add('"' + name + "\":" + space + (nested ? object(random, variety, depth + 1) : value(random, variety)) + space);
+            members.add('"' + name + "\":" + space
+                    + (nested ? object(random, variety, depth + 1) : value(random, variety)) + space);
         }
         return "{" + String.join("," + space, members) + "}";
     }
@@ -162,7 +178,9 @@ class EventBlockTest {
     private static String value(Random random, int variety) {
         return switch (random.nextInt(Math.min(4, 1 + variety))) {
             case 0 -> "\"vm-" + random.nextInt(100_000) + (variety % 2 == 0 ? "" : "é\\n") + '"';
-            case 1 -> BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(4)).toPlainString();
+            case 1 ->
+                BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(4))
+                        .toPlainString();
             case 2 -> '"' + "x".repeat(random.nextInt(80)) + '"';
             default -> ODD_VALUES.get(random.nextInt(ODD_VALUES.size()));
         };

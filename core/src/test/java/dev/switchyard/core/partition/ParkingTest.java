@@ -192,8 +192,8 @@ class ParkingTest {
         long timeNanos = EventFormat.nanos(timeline.timeS() + aheadS, 0);
         List<Verdicts> replies = new ArrayList<>();
         Bytes run = RandomEvents.encode(IntStream.range(0, count)
-                .mapToObj(
-                        i -> new RandomEvents.Sample(tenant, "m", "s", "id-" + ids++, timeNanos, BigDecimal.ONE, rest(bytes)))
+                .mapToObj(i -> new RandomEvents.Sample(
+                        tenant, "m", "s", "id-" + ids++, timeNanos, BigDecimal.ONE, rest(bytes)))
                 .toList());
         leader.submit(run, timeline.timeS() * 1000, 0, replies::add);
         settle();

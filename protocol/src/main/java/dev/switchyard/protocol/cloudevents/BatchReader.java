@@ -14,7 +14,7 @@ final class BatchReader {
     private final Bytes body;
     private final int maxEvents;
     private final Encoder run;
-    private final EventParser events = new EventParser();
+    private final EventParser events = new EventParser(Stencils.ofEvents());
     private final SortedMap<Integer, String> problems = new TreeMap<>();
     private final List<InvalidEvent> invalid = new ArrayList<>();
     private int count;

@@ -1,6 +1,7 @@
 package dev.switchyard.protocol.cloudevents;
 
 import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Words;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +31,21 @@ final class Decimals {
         if (length == 0 || length > Amount.MAX_NARROW_SCALE) {
             return false;
         }
-        long word = Text.wordOrLess(text, offset);
-        if (length <= Text.leadingDigits(word)) {
-            into.set(Text.number(word, length), 0);
+        long word = Words.at(text, offset);
+        int whole = Words.leadingDigits(word);
+        if (length <= whole) {
+            into.set(Words.number(word, length), 0);
             return true;
         }
+        long withoutPoint = (word & Words.mask(whole)) | (word >>> Byte.SIZE & ~Words.mask(whole));
+        if (whole > 0 && text[offset + whole] == '.' && length - 1 <= Math.min(7, Words.leadingDigits(withoutPoint))) {
+            into.set(Words.number(withoutPoint, length - 1), length - 1 - whole);
+            return true;
+        }
+        return readLong(text, offset, length, into);
+    }
+
+    private static boolean readLong(byte[] text, int offset, int length, Amount into) {
         int end = offset + length;
         int first = text[offset] == '-' ? offset + 1 : offset;
         int point = -1;

@@ -8,11 +8,13 @@ import java.nio.charset.CharacterCodingException;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
-/** The slow path for a JSON string that is not plain ASCII. It is strict, or two names could get one spelling. */
+/** For a JSON string that is not plain ASCII. It is strict, or two names could get one spelling. */
 final class Escapes {
     private static final String LETTERS = "\"\\/bfnrt";
     private static final String MEANINGS = "\"\\/\b\f\n\r\t";
     private static final int HEX_DIGITS = 4;
+    private static final int UNIT_BYTES = 2 + HEX_DIGITS;
+    private static final int[] LEAST_BY_LENGTH = {0, 0, 0x80, 0x800, 0x10000};
 
     private Escapes() {}
 
@@ -43,6 +45,67 @@ final class Escapes {
         } catch (CharacterCodingException e) {
             return "the string " + text.quoted() + " has a lone surrogate, which is not a character";
         }
+    }
+
+    /**
+     * Where the closing quote of a valid string is, from any place between its characters; or -1. It allocates nothing.
+     *
+     * @param escapes whether the string may have any
+     */
+    static int closingQuote(byte[] array, int from, int end, boolean escapes) {
+        int at = JsonScanner.nextSpecial(array, from, end);
+        while (at < end && array[at] != '"') {
+            int length = array[at] == '\\' && escapes ? escapeLength(array, at, end) : characterLength(array, at, end);
+            if (length == 0) {
+                return -1;
+            }
+            at = JsonScanner.nextSpecial(array, at + length, end);
+        }
+        return at < end ? at : -1;
+    }
+
+    private static int escapeLength(byte[] array, int at, int end) {
+        int unit = unitAt(array, at, end);
+        if (unit < 0) {
+            return at + 1 < end && LETTERS.indexOf(array[at + 1]) >= 0 ? 2 : 0;
+        }
+        if (!Character.isSurrogate((char) unit)) {
+            return UNIT_BYTES;
+        }
+        boolean paired = Character.isSurrogatePair((char) unit, (char) unitAt(array, at + UNIT_BYTES, end));
+        return paired ? 2 * UNIT_BYTES : 0;
+    }
+
+    /** What the escape of four hex digits here means; or -1. */
+    private static int unitAt(byte[] array, int at, int end) {
+        if (end - at < UNIT_BYTES || array[at] != '\\' || array[at + 1] != 'u') {
+            return -1;
+        }
+        int unit = 0;
+        for (int i = at + 2; i < at + UNIT_BYTES; i++) {
+            if (!HexFormat.isHexDigit(array[i])) {
+                return -1;
+            }
+            unit = unit * 16 + HexFormat.fromHexDigit(array[i]);
+        }
+        return unit;
+    }
+
+    /** Of a character outside ASCII in the shortest form of UTF-8; otherwise 0. */
+    private static int characterLength(byte[] array, int at, int end) {
+        int length = Integer.numberOfLeadingZeros(~array[at] << 24);
+        if (length < 2 || length > 4 || length > end - at) {
+            return 0;
+        }
+        int point = array[at] & (0x7F >> length);
+        for (int i = at + 1; i < at + length; i++) {
+            if ((array[i] & 0xC0) != 0x80) {
+                return 0;
+            }
+            point = point << 6 | (array[i] & 0x3F);
+        }
+        boolean surrogate = point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE;
+        return point >= LEAST_BY_LENGTH[length] && point <= Character.MAX_CODE_POINT && !surrogate ? length : 0;
     }
 
     private static int escaped(CharBuffer chars) {

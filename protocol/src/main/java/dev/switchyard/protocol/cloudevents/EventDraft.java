@@ -26,8 +26,8 @@ final class EventDraft {
     private final Rfc3339 times = new Rfc3339();
     private long timeNanos;
 
-    static boolean isName(Text name) {
-        return name.length > 0 && name.length <= EventFormat.MAX_NAME_BYTES;
+    static boolean isName(int length) {
+        return length > 0 && length <= EventFormat.MAX_NAME_BYTES;
     }
 
     /** Returns what is wrong with the text, or null once the time is set. */
@@ -39,6 +39,10 @@ final class EventDraft {
         } catch (DateTimeException e) {
             return "'time' " + e.getMessage();
         }
+    }
+
+    long timeNanos() {
+        return timeNanos;
     }
 
     void clear() {

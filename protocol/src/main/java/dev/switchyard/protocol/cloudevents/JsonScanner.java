@@ -2,6 +2,7 @@ package dev.switchyard.protocol.cloudevents;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class JsonScanner {
     /** Objects and arrays inside one another, the event itself included. */
     static final int MAX_DEPTH = 32;
-
-    private static final long ONES = 0x0101010101010101L;
-    private static final long HIGH_BITS = ONES << 7;
 
     private final byte[] array;
     private final int start;
@@ -57,11 +55,21 @@ final class JsonScanner {
         return new Bytes(array, position, at - position);
     }
 
-    /** Reads the event that is next into the draft, if a stencil fits it. */
-    boolean readWith(Stencils stencils, EventDraft draft) {
-        int eventEnd = stencils.read(array, at, end, draft);
-        at = Math.max(at, eventEnd);
-        return eventEnd >= 0;
+    /** Passes over the object that is next if a stencil fits it, and returns that stencil. */
+    @Nullable
+    Stencil fit(Stencils stencils) {
+        Stencil stencil = stencils.fit(array, at, end);
+        at = stencil == null ? at : stencils.end();
+        return stencil;
+    }
+
+    /** To a {@link #position} that it has had. */
+    void moveTo(int earlier) {
+        at = earlier;
+    }
+
+    byte[] array() {
+        return array;
     }
 
     /** Appends the source as it was spelled, from an earlier position up to here. */
@@ -197,19 +205,15 @@ final class JsonScanner {
     /** The first quote, backslash, control character or byte outside ASCII, looking at eight bytes at a time. */
     static int nextSpecial(byte[] array, int from, int end) {
         int next = from;
-        for (; next <= end - Long.BYTES; next += Long.BYTES) {
-            long word = Text.word(array, next);
-            // Each subtraction sets the high bit of a byte that it looks for. Its borrow can mark only later bytes.
-            long found = (word | ((word ^ (ONES * '"')) - ONES) | ((word ^ (ONES * '\\')) - ONES) | (word - ONES * ' '))
-                    & HIGH_BITS;
-            if (found != 0) {
-                return next + Long.numberOfTrailingZeros(found) / Byte.SIZE;
-            }
-        }
-        while (next < end && array[next] >= ' ' && array[next] != '"' && array[next] != '\\') {
-            next++;
-        }
-        return next;
+        int plain;
+        do {
+            long word = Words.at(array, next);
+            // The subtraction sets the high bit of a control character. Its borrow can mark only later bytes.
+            long unusual = (word | (word - Words.ONES * ' ')) & Words.HIGH_BITS;
+            plain = Words.first(Words.mark(word, '"') | Words.mark(word, '\\') | unusual);
+            next += plain;
+        } while (plain == Long.BYTES && next < end);
+        return Math.min(next, end);
     }
 
     private void unusualString(int from, int firstSpecial) {

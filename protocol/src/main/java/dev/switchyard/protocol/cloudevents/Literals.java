@@ -1,6 +1,6 @@
 package dev.switchyard.protocol.cloudevents;
 
-import java.util.Arrays;
+import dev.switchyard.protocol.Words;
 
 /** The JSON values that have no quotes or brackets. */
 final class Literals {
@@ -35,11 +35,11 @@ final class Literals {
                 || text.sameAs(FALSE);
     }
 
-    /** Where the true or false that starts here ends, or -1. */
-    static int booleanEnd(byte[] array, int from, int end) {
-        Text expected = from < end && array[from] == 't' ? TRUE : FALSE;
+    /** Where the true, false or null that starts here ends, or -1. */
+    static int wordEnd(byte[] array, int from, int end) {
+        Text expected = array[from] == 't' ? TRUE : array[from] == 'f' ? FALSE : NULL;
         int to = from + expected.length;
-        return to <= end && Arrays.equals(array, from, to, expected.array, 0, expected.length) ? to : -1;
+        return to <= end && Words.same(array, from, expected.array, 0, expected.length) ? to : -1;
     }
 
     /** Where the number that starts here ends, or -1. */
@@ -64,7 +64,7 @@ final class Literals {
         int at = from;
         int digits;
         do {
-            digits = Text.leadingDigits(Text.wordOrLess(array, at));
+            digits = Words.leadingDigits(Words.at(array, at));
             at += digits;
         } while (digits == Long.BYTES && at < end);
         return Math.min(at, end);

@@ -1,6 +1,7 @@
 package dev.switchyard.protocol.cloudevents;
 
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Words;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -15,11 +16,11 @@ public final class Rfc3339 {
     private static final int[] NANOS_BY_DIGITS = {0, 100_000_000, 10_000_000, 1_000_000, 100_000, 10_000, 1000, 100, 10
     };
 
-    /** The text of the last minute read, which the next time nearly always shares. */
-    private long minuteHead;
+    /** The text of the last day read, which the next time nearly always shares. */
+    private long dayHead;
 
-    private long minuteTail;
-    private long minuteS = Long.MIN_VALUE;
+    private long dayTail;
+    private long dayS = Long.MIN_VALUE;
 
     private long lastS;
     private int lastNano;
@@ -46,13 +47,15 @@ public final class Rfc3339 {
 
     private long read(byte[] text, int from, int end) {
         require(end - from >= MINUTES_END);
-        long head = Text.word(text, from);
-        long tail = Text.word(text, from + Long.BYTES);
-        if (head != minuteHead || tail != minuteTail || minuteS == Long.MIN_VALUE) {
-            minuteS = readMinute(text, from);
-            minuteHead = head;
-            minuteTail = tail;
+        long head = Words.at(text, from);
+        long tail = Words.at(text, from + Long.BYTES) & Words.mask(3);
+        if (head != dayHead || tail != dayTail || dayS == Long.MIN_VALUE) {
+            dayS = readDay(text, from);
+            dayHead = head;
+            dayTail = tail;
         }
+        require(text[from + 13] == ':');
+        long minuteS = dayS + pair(text, from + 11, 23) * 3600L + pair(text, from + 14, 59) * 60L;
         int at = from + MINUTES_END;
         int second = 0;
         int nano = 0;
@@ -60,9 +63,9 @@ public final class Rfc3339 {
             second = pair(text, at + 1, 60);
             at += 3;
             if (end - at >= 2 && text[at] == '.' && Text.isDigit(text[at + 1])) {
-                long word = Text.wordOrLess(text, ++at);
-                int digits = Math.min(end - at, Text.leadingDigits(word));
-                nano = Text.number(word, digits) * NANOS_BY_DIGITS[digits];
+                long word = Words.at(text, ++at);
+                int digits = Math.min(end - at, Words.leadingDigits(word));
+                nano = Words.number(word, digits) * NANOS_BY_DIGITS[digits];
                 at += digits;
                 // Digits past the ninth are dropped, never rounded: rounding could cross into the next window.
                 for (int unit = 1; at < end && Text.isDigit(text[at]); unit = 0) {
@@ -77,10 +80,10 @@ public final class Rfc3339 {
         return EventFormat.nanos(lastS, lastNano);
     }
 
-    private static long readMinute(byte[] text, int from) {
-        require(text[from + 4] == '-' && text[from + 7] == '-' && text[from + 13] == ':');
+    private static long readDay(byte[] text, int from) {
+        require(text[from + 4] == '-' && text[from + 7] == '-');
         require(text[from + 10] == 'T' || text[from + 10] == 't' || text[from + 10] == ' ');
-        return epochDay(text, from) * 86_400 + pair(text, from + 11, 23) * 3600L + pair(text, from + 14, 59) * 60L;
+        return epochDay(text, from) * 86_400;
     }
 
     private static long epochDay(byte[] text, int at) {

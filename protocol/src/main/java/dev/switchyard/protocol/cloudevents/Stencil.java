@@ -1,139 +1,94 @@
 package dev.switchyard.protocol.cloudevents;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The text of one valid event with its values cut out. A sender writes event after event with the same keys, order and
- * spacing, so most are read by comparing that text a word at a time and checking only the values. It decides nothing
- * about an event that differs in any way, or has a value that is not plainly valid: that is left to {@link EventParser}.
- */
+/** Where the attributes of one form of event lie among its {@link Stretch}es, and which of its text makes its {@code rest}. */
 final class Stencil {
-    private final Stretch[] stretches;
-    private final Copy[] copies;
-    private final Stretch id;
-    private final Stretch source;
-    private final Stretch subject;
-    private final Stretch type;
-    private final Stretch time;
-    private final @Nullable Stretch value;
-
-    /** What follows a stretch of fixed text. A string's quotes are part of the fixed text. */
-    enum Hole {
-        NONE,
-        STRING,
-        NUMBER,
-        /** A null changes what is kept, so it is fixed text. */
-        BOOLEAN
-    }
-
-    /** A place in an event: so many bytes after the start of a stretch. */
-    record Place(int stretch, int offset) {}
-
-    /** A member that belongs in {@code rest}, or in its {@code data}. */
-    record Copy(Place from, Place to, boolean ofData) {}
-
-    /** Fixed text and the hole after it. It is short, because a loop over its words would cost more than they do. */
-    static final class Stretch {
-        static final int MAX_BYTES = 2 * Long.BYTES;
-
-        private final long first;
-        private final long firstMask;
-        private final long second;
-        private final long secondMask;
-        private final int length;
-        private final Hole hole;
-        // Where it lies in the event being read.
-        private int start;
-        private int holeEnd;
-
-        Stretch(byte[] source, int from, int length, Hole hole) {
-            this.hole = hole;
-            this.length = length;
-            firstMask = mask(length);
-            secondMask = mask(length - Long.BYTES);
-            first = Text.wordOrLess(source, from) & firstMask;
-            second = Text.wordOrLess(source, from + Long.BYTES) & secondMask;
+    /** From so many bytes after the start of one stretch, to so many after the start of another. */
+    record Span(int fromStretch, int fromOffset, int toStretch, int toOffset) {
+        int from(int[] starts) {
+            return starts[fromStretch] + fromOffset;
         }
 
-        private static long mask(int bytes) {
-            return bytes >= Long.BYTES ? -1 : (1L << (Math.max(0, bytes) * Byte.SIZE)) - 1;
+        int length(int[] starts) {
+            return starts[toStretch] + toOffset - from(starts);
         }
 
-        private boolean isAt(byte[] array, int at) {
-            return (((Text.wordOrLess(array, at) & firstMask) ^ first)
-                            | ((Text.wordOrLess(array, at + Long.BYTES) & secondMask) ^ second))
-                    == 0;
-        }
-
-        private Text point(Text text, byte[] array) {
-            text.set(array, start + length, holeEnd - start - length);
+        Text point(Text text, byte[] array, int[] starts) {
+            text.set(array, from(starts), length(starts));
             return text;
         }
     }
 
-    /** @param holes the stretch before each required attribute's value, and before that of {@code data} if it has one */
-    Stencil(List<Stretch> stretches, Map<Attribute, Stretch> holes, List<Copy> copies) {
-        this.stretches = stretches.toArray(Stretch[]::new);
-        this.copies = copies.toArray(Copy[]::new);
-        id = requireNonNull(holes.get(Attribute.ID));
-        source = requireNonNull(holes.get(Attribute.SOURCE));
-        subject = requireNonNull(holes.get(Attribute.SUBJECT));
-        type = requireNonNull(holes.get(Attribute.TYPE));
-        time = requireNonNull(holes.get(Attribute.TIME));
+    /** Members of {@code rest}, and the punctuation before them. */
+    record Piece(Text before, Span members) {}
+
+    private final Span id;
+    private final Span source;
+    private final Span subject;
+    private final Span type;
+    private final Span time;
+    private final @Nullable Span value;
+    private final Piece[] pieces;
+    private final Text closing;
+
+    /** @param holes the value of each required attribute, unless it is the form of a rest; and the amount as that of data */
+    Stencil(Map<Attribute, Span> holes, List<Piece> pieces, String closing) {
+        Span none = new Span(0, 0, 0, 0);
+        id = holes.getOrDefault(Attribute.ID, none);
+        source = holes.getOrDefault(Attribute.SOURCE, none);
+        subject = holes.getOrDefault(Attribute.SUBJECT, none);
+        type = holes.getOrDefault(Attribute.TYPE, none);
+        time = holes.getOrDefault(Attribute.TIME, none);
         value = holes.get(Attribute.DATA);
+        this.pieces = pieces.toArray(Piece[]::new);
+        this.closing = Text.of(closing);
     }
 
-    /** Fills the draft from the event that starts here, and returns where it ends; or -1 if it does not fit. */
-    int read(byte[] array, int from, int end, EventDraft draft) {
-        int eventEnd = lay(array, from, end);
-        return eventEnd >= 0 && fill(array, draft) ? eventEnd : -1;
-    }
-
-    private int lay(byte[] array, int from, int end) {
-        int at = from;
-        for (Stretch stretch : stretches) {
-            if (stretch.length > end - at || !stretch.isAt(array, at)) {
-                return -1;
-            }
-            stretch.start = at;
-            at += stretch.length;
-            if (stretch.hole == Hole.STRING) {
-                // Unless this is the string's quote, the next stretch does not fit.
-                at = JsonScanner.nextSpecial(array, at, end);
-            } else if (stretch.hole == Hole.NUMBER) {
-                at = Literals.numberEnd(array, at, end);
-            } else if (stretch.hole == Hole.BOOLEAN) {
-                at = Literals.booleanEnd(array, at, end);
-            }
-            if (at < 0) {
-                return -1;
-            }
-            stretch.holeEnd = at;
+    /** Appends the event that this has just fitted. If that is not plainly valid, it appends nothing and returns false. */
+    boolean write(byte[] array, int[] starts, EventDraft draft, Encoder run) {
+        int restLength = restLength(starts);
+        if (restLength > EventFormat.MAX_REST_BYTES || !hasNames(starts) || !readTimeAndValue(array, starts, draft)) {
+            return false;
         }
-        return at;
-    }
-
-    private boolean fill(byte[] array, EventDraft draft) {
-        draft.clear();
-        for (Copy copy : copies) {
-            Encoder out = copy.ofData ? draft.data : draft.attributes;
-            int start = locate(copy.from);
-            out.putRaw(array, start, locate(copy.to) - start).putByte(',');
+        run.putFixed(draft.timeNanos());
+        run.putBytes(array, subject.from(starts), subject.length(starts));
+        run.putBytes(array, type.from(starts), type.length(starts));
+        run.putBytes(array, source.from(starts), source.length(starts));
+        EventFormat.writeId(run, array, id.from(starts), id.length(starts));
+        draft.value.write(run);
+        run.putVarint(restLength);
+        for (Piece piece : pieces) {
+            run.putRaw(piece.before.array, 0, piece.before.length);
+            run.putRaw(array, piece.members.from(starts), piece.members.length(starts));
         }
-        return EventDraft.isName(id.point(draft.id, array))
-                && EventDraft.isName(source.point(draft.source, array))
-                && EventDraft.isName(subject.point(draft.tenant, array))
-                && EventDraft.isName(type.point(draft.meter, array))
-                && draft.readTime(time.point(draft.scratch, array)) == null
-                && (value == null || Decimals.read(value.point(draft.scratch, array), draft.value) == null);
+        run.putRaw(closing.array, 0, closing.length);
+        return true;
     }
 
-    private int locate(Place place) {
-        return stretches[place.stretch].start + place.offset;
+    private boolean hasNames(int[] starts) {
+        return EventDraft.isName(id.length(starts))
+                && EventDraft.isName(source.length(starts))
+                && EventDraft.isName(subject.length(starts))
+                && EventDraft.isName(type.length(starts));
+    }
+
+    private boolean readTimeAndValue(byte[] array, int[] starts, EventDraft draft) {
+        draft.value.setAbsent();
+        return draft.readTime(time.point(draft.scratch, array, starts)) == null
+                && !EventFormat.isClamped(draft.timeNanos())
+                && (value == null || Decimals.read(value.point(draft.scratch, array, starts), draft.value) == null);
+    }
+
+    private int restLength(int[] starts) {
+        int length = closing.length;
+        for (Piece piece : pieces) {
+            length += piece.before.length + piece.members.length(starts);
+        }
+        return length;
     }
 }

@@ -26,6 +26,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -68,6 +69,7 @@ class CloudEventsFuzzTest {
             "null",
             "-0.5e2",
             "\"a,b\"",
+            "\"é€😀\\/\\u00e9\\ud83d\\ude00\"",
             "[]",
             "{}",
             "[1, {\"k\": [\"}\"]}]",
@@ -118,20 +120,27 @@ class CloudEventsFuzzTest {
     @Test
     void aStencilFitsOnlyEventsThatItReadsAsTheirTreesAre() {
         int fitted = 0;
+        Stencils stencils = new Stencils();
         for (int round = 0; round < ROUNDS / 10; round++) {
-            String model = event().replaceAll("\\\\.|[^ -~]", "_");
-            Stencil stencil = StencilCutter.cut(Bytes.of(model.getBytes(UTF_8)), false);
-            for (int times = 0; times < 20; times++) {
+            stencils = round % 10 == 0 ? new Stencils() : stencils;
+            String model = round % 2 == 0 ? event() : event().replaceAll("\\\\.|[^ -~]", "_");
+            assertThat(stencils.add(new StencilCutter(Bytes.utf8(model), false)))
+                    .isTrue();
+            for (int times = 0; times < 30; times++) {
                 byte[] event = damage(model, Math.min(times, 1 + times % 2));
-                EventDraft draft = new EventDraft();
-                int end = stencil.read(event, 0, event.length, draft);
-                assertThat(end > 0 || times > 0).as(model).isTrue();
-                if (end > 0) {
-                    Encoder run = new Encoder();
-                    assertThat(draft.finish(run)).isNull();
+                Encoder run = new Encoder();
+                Stencil stencil = stencils.fit(event, 0, event.length);
+                boolean written = stencil != null && stencil.write(event, stencils.starts, new EventDraft(), run);
+
+                assertThat(written || times > 0 || round % 2 == 0).as(model).isTrue();
+                if (written) {
+                    byte[] fit = Arrays.copyOf(event, stencils.end());
+                    Encoder parsed = new Encoder();
+                    new EventParser(new Stencils()).read(new JsonScanner(Bytes.of(fit)), parsed);
+                    assertThat(run.bytes().copy()).isEqualTo(parsed.bytes().copy());
                     assertThat(readings(new DecodedEvents(run.bytes(), 1, new TreeMap<>(), List.of())))
                             .as(() -> new String(event, UTF_8))
-                            .isEqualTo(reference(Arrays.copyOf(event, end)));
+                            .isEqualTo(reference(fit));
                     fitted++;
                 }
             }
@@ -163,6 +172,25 @@ class CloudEventsFuzzTest {
             refused += asJson.problems().size();
         }
         assertThat(refused).isBetween(ROUNDS / 4, ROUNDS * 3 / 4);
+    }
+
+    @Test
+    void aStringIsPassedOverExactlyIfItCanBeResolved() {
+        byte[] parts = HexFormat.of().parseHex("1f415c5c7564387f808f909fa0bfc0c1c2dfe0edeff0f4f5f8ff");
+        for (int round = 0; round < 10 * ROUNDS; round++) {
+            byte[] string = new byte[2 + random.nextInt(4) + 1];
+            for (int at = 0; at < string.length - 1; at++) {
+                string[at] = at > 0 && random.nextBoolean()
+                        ? (byte) random.nextInt(0x80, 0xC0)
+                        : parts[random.nextInt(parts.length)];
+            }
+            string[string.length - 1] = '"';
+            JsonScanner json = new JsonScanner(join("\"", string, "", new byte[0], new byte[0], "\""));
+            json.string();
+            boolean valid = json.takeFlaw() == null && json.position() == string.length + 1;
+
+            assertThat(Escapes.closingQuote(string, 0, string.length, true)).isEqualTo(valid ? string.length - 1 : -1);
+        }
     }
 
     @Test
