@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A store's volumes, oldest first. Each sealed segment is in exactly one. */
 final class Volumes implements AutoCloseable {
     /** A new volume's share of the identities in memory. A larger one would mean fewer tables, and more empty slots. */
-    private static final int SHARE = 8;
+    private static final int SHARE = 10;
 
     private static final long LEAST_ENTRIES = 1 << 14;
     /** Up to here a store doubles, since empty slots cost less than files. */
