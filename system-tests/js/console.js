@@ -17,6 +17,69 @@ page.on("request", (request) => request.url().startsWith(url) || problems.push(`
 const sees = (part, text) => page.locator(part).getByText(text).first().waitFor();
 const press = (part, name) => page.locator(part).getByRole("button", { name }).click();
 
+const command = async (body) => {
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+  const reply = await fetch(`${url}/v1/commands`, { method: "POST", headers, body: JSON.stringify(body) });
+  assert.equal(reply.status, 200, await reply.text());
+};
+const isEmpty = (part) => page.waitForFunction((part) => document.querySelector(part).textContent === "", part);
+
+/** Shows the page a status that this cluster cannot be brought to, until `check` is done. */
+async function withStatus(change, check) {
+  await page.route("**/v1/status*", async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: change(status) ?? status });
+  });
+  await check();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
+async function checkLookUp() {
+  await page.getByLabel("Tenant").fill("nobody");
+  await isEmpty("#usage");
+  await page.selectOption("#size", { index: 1 });
+  await sees("#usage", "Tenant “nobody”");
+  await page.getByLabel("Tenant").fill(`${tenant} `);
+  await page.selectOption("#size", { index: 0 });
+  await sees("#usage", "calls");
+}
+
+async function checkPhone() {
+  await page.setViewportSize({ width: 390, height: 800 });
+  const hidden = await page.$$eval("html, .card, #usage", (parts) =>
+    parts.filter((part) => part.scrollWidth > part.clientWidth).map((part) => part.textContent.slice(0, 40)));
+  assert.deepEqual(hidden, [], "these are cut off at 390 px");
+  const tops = await page.$$eval(".steps li", (steps) => steps.map((step) => step.getBoundingClientRect().top));
+  assert.equal(new Set(tops).size, tops.length, "steps share a line");
+  if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
+  await page.setViewportSize({ width: 1280, height: 720 });
+}
+
+async function checkOtherStates() {
+  await withStatus((status) => { status.nodes[2].up = false; }, () => sees("#alerts", "node-3 is down"));
+  await withStatus((status) => { status.ramp.steps[1].at = "2099-01-02T03:04:05Z"; }, () => sees("#ramp", "due 2099-01-02 03:04:05"));
+  await withStatus((status) => { status.versions[0].state = "retired"; }, () => page.locator("#rollback").waitFor({ state: "hidden" }));
+  await withStatus(({ log_time, epoch, settings, versions }) => ({ log_time, epoch, settings, versions }), () => sees("#ramp", "This token sees only"));
+  await withStatus((status) => { status.epoch = 0; }, () => sees("#summary", "has not reached the cluster"));
+  await page.route("**/v1/status*", (route) => route.abort());
+  await sees("#summary", "No answer");
+  await page.unrouteAll();
+  await sees("#summary", "Log time");
+}
+
+/** The dialog was opened for v2, so it must not end a ramp that another operator has begun since. */
+async function checkStaleDialog() {
+  await command({ command: "ramp_set", version: "v2", percent: 1, by: "buckets" });
+  await press("main", "Roll back");
+  await command({ command: "rollback" });
+  await command({ command: "deploy", version: "v3" });
+  await command({ command: "ramp_set", version: "v3", percent: 1, by: "buckets" });
+  await sees("#ramp", "v1 → v3");
+  await press("#confirm", "Roll back");
+  await sees("#command-result", "nothing was rolled back");
+  await sees("#ramp", "Set by hand");
+}
+
 try {
   await page.goto(url);
   await page.fill("#token", "wrong");
@@ -43,6 +106,15 @@ try {
   });
   await page.locator("#windows .window.final").first().waitFor();
 
+  await checkLookUp();
+  await checkPhone();
+  await checkOtherStates();
+
+  await press("main", "Pause");
+  await sees("#ramp", "Paused");
+  await command({ command: "resume" });
+  await sees("#ramp", "Ramping");
+  await isEmpty("#command-result");
   await press("main", "Pause");
   await sees("#ramp", "Paused");
   await press("main", "Resume");
@@ -51,6 +123,16 @@ try {
   await press("#confirm", "Roll back");
   await sees("#ramp", "Rolled back");
   await sees("#trail", "rollback");
+
+  await command({ command: "patch", version: "v2", like: "v1" });
+  await sees("#differences", "No present build");
+  await checkStaleDialog();
+
+  await press("header", "Sign out");
+  await page.fill("#token", `“${token}”`);
+  await press("#sign-in", "Sign in");
+  await sees("#sign-in", "curly quotes");
+  assert.ok(await page.locator("main").isHidden(), "the last operator's page is back");
   assert.deepEqual(problems, []);
 } catch (error) {
   console.error(problems, await page.locator("body").innerText());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Release;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -165,7 +166,7 @@ public final class Switchyard {
     static final class Version implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"switchyard " + Switchyard.class.getPackage().getImplementationVersion()};
+            return new String[] {"switchyard " + Release.NUMBER};
         }
     }
 }

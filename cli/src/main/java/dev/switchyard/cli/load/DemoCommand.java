@@ -31,8 +31,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "demo",
@@ -47,6 +49,9 @@ public final class DemoCommand implements Subcommand {
     private static final int EVENTS_PER_S = 20_000;
     private static final int LATE_EVENTS = 1000;
     private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    @Option(names = "--port", paramLabel = "N", description = "The cluster's first port. Default: any that is free.")
+    private @Nullable Integer port;
 
     @Mixin
     private Output out = new Output();
@@ -65,7 +70,7 @@ public final class DemoCommand implements Subcommand {
         startNs = System.nanoTime();
         try (ScratchCluster cluster = new ScratchCluster(ScratchCluster.defaultParent(), out::note)) {
             say("Starting 3 nodes. Windows are 2s and 10s, and events may be 30s late.");
-            cluster.up(ClusterSpec.of(NODES, Ports.freeRange(NODES * Member.PORTS), SETTINGS));
+            cluster.up(ClusterSpec.of(NODES, port != null ? port : Ports.freeRange(NODES * Member.PORTS), SETTINGS));
             Endpoints endpoints = cluster.nodes.endpoint();
             say("Watch it in the console: " + endpoints.urls().get(0).resolve("/#token=" + endpoints.token()));
             say("Deploying v2, which multiplies each value by 1000. An event in the wrong version will show.");

@@ -23,7 +23,7 @@ abstract class ClusterCommand implements Subcommand {
         if (nodes.isEmpty()) {
             nodes = cluster.eachNode();
         }
-        return Operator.connect(nodes);
+        return Operator.connect(nodes, cluster::anyListens);
     }
 
     int execute(Command command) {

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 
 /** Sends an operator's calls to a node that can answer them. */
 final class Operator {
@@ -43,12 +44,12 @@ final class Operator {
      * Asks all nodes for their status, and takes the first that is in touch with control, or else any that answers. A
      * command is sent only once, and a frozen or cut-off node would leave its outcome unknown.
      */
-    static Operator connect(List<ClusterApi> nodes) {
+    static Operator connect(List<ClusterApi> nodes, BooleanSupplier anyListens) {
         long beganNs = System.nanoTime();
         try {
             return probe(nodes, PROBE_TIMEOUT);
         } catch (Failure noAnswer) {
-            if (System.nanoTime() - beganNs < PROBE_TIMEOUT.toNanos()) {
+            if (System.nanoTime() - beganNs < PROBE_TIMEOUT.toNanos() || !anyListens.getAsBoolean()) {
                 throw noAnswer;
             }
             return probe(nodes, OVERLOADED_TIMEOUT);

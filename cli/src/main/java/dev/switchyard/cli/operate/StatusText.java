@@ -24,8 +24,9 @@ final class StatusText {
         Status.Ramp ramp = status.ramp();
         return headline(status.logTime().toString(), status.epoch(), status.caughtUp())
                 + (status.epoch() == 0 ? "" : "Identities are remembered since " + status.rememberedSince() + ".\n")
-                + "Windows %s, lateness %s, grace %s, %s.\n\n"
+                + "Release %s. Windows %s, lateness %s, grace %s, %s.\n\n"
                         .formatted(
+                                status.release(),
                                 settings.windowsS().stream()
                                         .map(Durations::format)
                                         .collect(Collectors.joining(",")),

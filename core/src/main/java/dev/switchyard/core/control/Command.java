@@ -134,8 +134,15 @@ public sealed interface Command {
 
     record Resume() implements Command {}
 
-    /** @param recompute whether the candidate is also patched like the base, and its unsealed windows computed again */
-    record Rollback(boolean recompute) implements Command {
+    /**
+     * @param recompute whether the candidate is also patched like the base, and its unsealed windows computed again
+     * @param candidate if given, it is refused unless the last ramp is this version's
+     */
+    record Rollback(boolean recompute, @Nullable String candidate) implements Command {
+        public Rollback(boolean recompute) {
+            this(recompute, null);
+        }
+
         public Rollback() {
             this(false);
         }

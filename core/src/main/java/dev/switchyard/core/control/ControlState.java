@@ -211,6 +211,10 @@ public final class ControlState {
         } else if (command instanceof Command.Resume) {
             return ramps.resume();
         } else if (command instanceof Command.Rollback rollback) {
+            String last = ramps.lastRamp().candidate();
+            Refusal.unless(
+                    rollback.candidate() == null || last.equals(rollback.candidate()),
+                    "the last ramp is now that of " + last + ", so nothing was rolled back");
             return rollback.recompute() ? recomputes.rollback(order) : ramps.rollback("rolled back by " + actor);
         } else if (command instanceof Command.Waive waive) {
             return recomputes.waive(waive.version(), order.sealedS());

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Status(
         String clusterId,
+        String release,
         Instant logTime,
         long epoch,
         boolean caughtUp,

@@ -7,6 +7,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.protocol.ReplicaStatus;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -61,6 +62,7 @@ public record StatusReport(
                 ledger == null ? null : new HoldReport(new Recomputes(timeline, charter.settings()), ledger, stuck());
         return new Status(
                 charter.clusterId(),
+                Release.NUMBER,
                 Words.time(timeline.timeS()),
                 timeline.routing().newestNumber(),
                 caughtUp,
@@ -331,13 +333,21 @@ public record StatusReport(
                             ReplicaStatus::waitingFor,
                             LinkedHashMap::new,
                             Collectors.mapping(ReplicaStatus::group, Collectors.toList())))
-                    .forEach((peers, groups) -> waiting.add(
-                            new Status.Waiting(node, groups, peers, advice(node, String.join(" and ", peers)))));
+                    .forEach((peers, groups) ->
+                            waiting.add(new Status.Waiting(node, groups, peers, advice(node, peers))));
         }
         return waiting;
     }
 
-    private static String advice(String node, String peers) {
+    /** In an ordinary restart the peers are up, and answer in a moment. */
+    private String advice(String node, List<String> awaited) {
+        String peers = String.join(" and ", awaited);
+        if (census.allUp(nowMs).stream()
+                .map(heard -> heard.beat().member().name())
+                .toList()
+                .containsAll(awaited)) {
+            return "This should end within seconds. If it does not, check that %s can reach %s".formatted(node, peers);
+        }
         return "Start or reconnect %2$s. Only if %2$s is gone for good, and %1$s's disk was never wiped or restored, run: switchyard declare-current %1$s (with an old disk, that can lose accepted events)"
                 .formatted(node, peers);
     }

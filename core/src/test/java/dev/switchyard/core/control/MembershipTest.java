@@ -230,6 +230,11 @@ class MembershipTest {
                 GroupId.LEDGER, false, null, 1, 1, List.of("n0", "n1", "n2"), List.of("n2"), false, false);
         rig.leader.hear(new Heartbeat(rig.nodes.get("n1"), 0, null, 0, List.of(gated), List.of()), rig.nowMs);
         assertThat(rig.status().caughtUp()).isFalse();
+        assertThat(rig.status().waiting().get(0).advice()).contains("n2").doesNotContain("declare-current");
+
+        rig.down.add("n2");
+        rig.run(10);
+        rig.leader.hear(new Heartbeat(rig.nodes.get("n1"), 0, null, 0, List.of(gated), List.of()), rig.nowMs);
         assertThat(rig.status().waiting())
                 .singleElement()
                 .extracting(Status.Waiting::advice)

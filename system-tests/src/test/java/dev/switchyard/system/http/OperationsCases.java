@@ -105,7 +105,7 @@ abstract class OperationsCases {
                     "v1 owns the window before last",
                     () -> !operator.get("/v1/windows/2s/" + Caller.now().minusSeconds(4) + "/owners")
                             .body()
-                            .contains("v2"));
+                            .matches("(?s).*\"v[23]\".*"));
         }
         assertThat(operator.get("/v1/comparisons?version=v2").json().findValuesAsText("tenant"))
                 .contains(tenant);

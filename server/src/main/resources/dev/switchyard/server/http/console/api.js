@@ -19,13 +19,16 @@ export function takeTokenFromAddress() {
 
 export const get = (path) => call(path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
 
-export function command(name) {
-  const body = JSON.stringify({ command: name });
+export function command(name, fields) {
+  const body = JSON.stringify({ command: name, ...fields });
   return call("v1/commands", { method: "POST", body, signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS) });
 }
 
 /** An error has the HTTP `status` if the node answered. */
 async function call(path, options) {
+  if (!/^[!-~]+$/.test(sessionStorage.getItem(KEY))) {
+    throw Object.assign(new Error("A token has no spaces, curly quotes or accents."), { status: 401 });
+  }
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(KEY)}`, "Content-Type": "application/json" };
   const response = await fetch(path, { ...options, headers });
   const body = await response.json();

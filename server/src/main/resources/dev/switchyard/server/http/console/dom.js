@@ -28,7 +28,8 @@ const present = (children) => children.flat().filter((child) => child || child =
 
 /** A heading that starts with `#` makes a column of numbers. */
 export function table(headings, rows) {
-  const cell = (tag, content, column) => el(headings[column].startsWith("#") ? `${tag}.number` : tag, content);
+  const cell = (tag, content, column) =>
+    el(headings[column].startsWith("#") ? `${tag}.number` : tag, content);
   return el(
     "table",
     el("thead", el("tr", headings.map((heading, column) => cell("th", heading.replace("#", ""), column)))),
@@ -39,6 +40,8 @@ export function table(headings, rows) {
 export const pill = (tone, text) => el(`span.pill.${tone}`, text);
 export const note = (text) => el("p.muted", text);
 export const clock = (time) => time.slice(11, 19);
+/** With its date, unless that is the day of `now`. */
+export const dated = (time, now) => (time.slice(0, 10) === now.slice(0, 10) ? "" : `${time.slice(0, 10)} `) + clock(time);
 export const percent = (value) => `${Number(value.toFixed(2))}%`;
 export const plural = (count, noun) => `${grouped(count)} ${noun}${count === 1 ? "" : "s"}`;
 

@@ -1,6 +1,6 @@
 // What needs attention, and the state of versions and nodes.
 
-import { clock, el, grouped, percent, pill, plural, show, table, versionLabel } from "./dom.js";
+import { clock, dated, el, grouped, percent, pill, plural, show, table, versionLabel } from "./dom.js";
 
 const STATE_TONES = { active: "good", draining: "warn", standby: "muted", retired: "muted" };
 const HEALTH_TONES = { current: "good", behind: "warn", waiting: "warn", down: "bad" };
@@ -8,6 +8,7 @@ const NORMAL_LAG_S = 2;
 
 export function showSummary(status) {
   const fact = (name, value) => el("span", el("span.muted", `${name} `), el("b", value));
+  if (status.epoch === 0) return show("summary", pill("bad", "This node has not reached the cluster"));
   show("summary",
     fact("Log time", `${clock(status.log_time)} UTC`),
     fact("Epoch", status.epoch),
@@ -20,6 +21,10 @@ export const alertBox = (tone, title, ...lines) =>
 export function alertsOf(status) {
   return [
     status.degraded && alertBox("bad", "This view may be old", status.degraded),
+    ...(status.nodes ?? []).filter((node) => !node.up).slice(0, 3).map(({ name, host, port }) =>
+      alertBox("bad", `${name} is down`, `Nothing is heard from ${host}:${port}.`)),
+    ...(status.warnings ?? []).map((warning) => alertBox("warn", "This needs an operator", warning)),
+    ...(status.sealing_waits ?? []).map(({ version, reason }) => alertBox("warn", `${version}'s windows cannot seal`, reason)),
     status.ledger_full && alertBox("bad", "The ledger is full", status.ledger_full),
     ...(status.stuck ?? []).slice(0, 3).map(({ version, shadow, role, node, event, fix }) => alertBox(
       shadow ? "warn" : "bad",
@@ -45,7 +50,7 @@ export function showVersions(status) {
   show("versions", table(["Version", "State", "Build", "#Share", "#Buckets", "#Lag", "#Shadow lag"], shown.map((version) => [
     el("b", versionLabel(status, version.name)),
     [pill(STATE_TONES[version.state], version.state),
-      version.busy_until && el("small.muted", ` until ${clock(version.busy_until)}`)],
+      version.busy_until && el("small.muted", ` until ${dated(version.busy_until, status.log_time)}`)],
     version.build?.id,
     percent(version.percent),
     grouped(version.buckets ?? "–"),

@@ -1,18 +1,18 @@
 // Signs in, then reads the cluster once a second and hands each reply to its part of the page.
 
 import { forgetToken, get, hasToken, setToken, takeTokenFromAddress } from "./api.js";
-import { byId, note, show } from "./dom.js";
+import { byId, note, pill, show } from "./dom.js";
 import { alertBox, alertsOf, showNodes, showSummary, showVersions } from "./health.js";
 import { listenToButtons, showRamp } from "./ramp.js";
-import { lookUp, showDifferences, showTrail, showWindowSizes } from "./records.js";
+import { chooseTenant, lookUp, showDifferences, showTrail, showWindowSizes } from "./records.js";
 import { showWindows } from "./windows.js";
 
 const REFRESH_MS = 1000;
+const PROBLEM = "switchyard-sign-in-problem";
 const page = document.querySelector("main");
 
 let status;
 let ledgerAlert;
-let tenant;
 const inFlight = new Set();
 
 /** Each part has at most one read in flight, so a part that hangs neither piles up nor holds the others back. */
@@ -31,10 +31,13 @@ async function readStatus() {
     status = await get("v1/status?partial=true");
   } catch (error) {
     if (error.status === 401) return signOut(error.message);
+    page.hidden = false;
     page.classList.add("stale");
+    show("summary", pill("bad", "No answer"));
     show("alerts", alertBox("bad", "This node does not answer", "What you see is old. Any other node serves the same console."));
     return;
   }
+  page.hidden = false;
   page.classList.remove("stale");
   show("alerts", alertsOf(status), ledgerAlert);
   showSummary(status);
@@ -44,9 +47,8 @@ async function readStatus() {
   if (status.nodes) showNodes(status);
   else show("nodes", note("This token may not see the nodes."));
   once("windows", readWindows);
-  if (tenant) once("usage", () => lookUp(status, tenant));
-  readPart("differences", "v1/comparisons", ({ comparisons }) => showDifferences(comparisons));
-  readPart("trail", "v1/trail?limit=8", ({ entries }) => showTrail(entries));
+  once("usage", () => lookUp(status));
+  once("trail", readTrailAndDifferences);
 }
 
 async function readWindows() {
@@ -58,8 +60,14 @@ async function readWindows() {
   }
 }
 
-function readPart(id, path, render) {
-  once(id, () => get(path).then(render, (error) => show(id, note(error.message))));
+async function readTrailAndDifferences() {
+  try {
+    const [{ entries }, { comparisons }] = await Promise.all([get("v1/trail?limit=200"), get("v1/comparisons")]);
+    showTrail(entries);
+    showDifferences(comparisons, entries);
+  } catch (error) {
+    for (const id of ["trail", "differences"]) show(id, note(error.message));
+  }
 }
 
 function refresh() {
@@ -67,18 +75,16 @@ function refresh() {
 }
 
 function showPage() {
-  page.hidden = byId("sign-out").hidden = !hasToken();
+  byId("sign-out").hidden = !hasToken();
   byId("sign-in").hidden = hasToken();
   refresh();
 }
 
+/** A new page keeps nothing of the last operator's, not even a reply that was on its way. */
 function signOut(problem) {
   forgetToken();
-  show("summary");
-  tenant = null;
-  show("usage");
-  show("sign-in-problem", problem);
-  showPage();
+  sessionStorage.setItem(PROBLEM, problem);
+  location.reload();
 }
 
 function onSubmit(id, action) {
@@ -90,6 +96,8 @@ function onSubmit(id, action) {
 
 function start() {
   takeTokenFromAddress();
+  show("sign-in-problem", sessionStorage.getItem(PROBLEM));
+  sessionStorage.removeItem(PROBLEM);
   showPage();
 }
 
@@ -99,9 +107,11 @@ onSubmit("sign-in", () => {
   showPage();
 });
 onSubmit("lookup", () => {
-  tenant = byId("tenant").value;
+  chooseTenant(byId("tenant").value);
   refresh();
 });
+byId("tenant").oninput = () => chooseTenant(null);
+byId("size").onchange = () => byId("lookup").requestSubmit();
 byId("sign-out").onclick = () => signOut("");
 listenToButtons(refresh);
 addEventListener("hashchange", start);

@@ -1,7 +1,7 @@
 // Where the ramp stands, and what an operator can do about it.
 
 import { command } from "./api.js";
-import { byId, clock, colorOf, el, note, percent, pill, show } from "./dom.js";
+import { byId, colorOf, dated, el, note, percent, pill, show } from "./dom.js";
 
 const PHASES = {
   manual: ["accent", "Set by hand"],
@@ -15,8 +15,16 @@ const PHASES = {
 const isPlanRunning = (ramp) => ["shadow", "ramping"].includes(ramp?.phase);
 const isAbandoned = (ramp) => ["stopped", "rolled_back"].includes(ramp.phase);
 
+let candidate;
+/** The state of the ramp that the last command's result speaks of; null until it has been read. */
+let resultState;
+
 export function showRamp(status) {
   const { ramp } = status;
+  candidate = ramp?.candidate;
+  const state = JSON.stringify([candidate, ramp?.phase, ramp?.paused, ramp?.percent]);
+  resultState ??= state;
+  if (state !== resultState) show("command-result");
   const active = status.versions
     .filter((version) => version.state === "active")
     .sort((a, b) => (b.name === ramp?.candidate) - (a.name === ramp?.candidate));
@@ -26,7 +34,11 @@ export function showRamp(status) {
     show("ramp", headline(ramp), split,
       ramp.reason && el("p.bad", ramp.reason),
       ramp.waiting && note(`Waiting: ${ramp.waiting}`),
-      ramp.steps.length > 0 && steps(ramp));
+      ramp.steps.length > 0 && steps(ramp, status.log_time));
+  } else if (status.epoch === 0) {
+    show("ramp", note("Unknown, until this node reaches the others."));
+  } else if (!status.nodes) {
+    show("ramp", split, note("This token sees only each version's share, not the ramp."));
   } else {
     show("ramp", el("div.headline", `${active.map(({ name }) => name).join(", ")} has all traffic`), split,
       note("No ramp yet. Deploy a version, then run: switchyard ramp start VERSION"));
@@ -41,46 +53,52 @@ function headline(ramp) {
     ramp.paused && isPlanRunning(ramp) ? pill("warn", "Paused") : pill(...PHASES[ramp.phase]));
 }
 
-function steps(ramp) {
+function steps(ramp, now) {
   const reached = ramp.steps.filter((step) => step.done).length;
   const when = (step) => {
-    if (step.done) return step.at ? `from ${clock(step.at)}` : "done";
-    return step.at && isPlanRunning(ramp) ? `due ${clock(step.at)}` : "not reached";
+    if (step.done) return step.at ? `from ${dated(step.at, now)}` : "done";
+    return step.at && isPlanRunning(ramp) ? `due ${dated(step.at, now)}` : "not reached";
   };
   const stops = [["Shadow", "compares totals"], ...ramp.steps.map((step) => [percent(step.percent), when(step)])];
   return el(isAbandoned(ramp) ? "ol.steps.abandoned" : "ol.steps", stops.map(([name, detail], index) =>
     el(index < reached ? "li.done" : index === reached ? "li.now" : "li", el("b", name), el("small.muted", detail))));
 }
 
-function showButtons({ ramp, tokens }) {
+function showButtons({ ramp, tokens, versions }) {
   const operator = tokens !== undefined; // Only an operator's status lists the tokens.
   byId("pause").hidden = !(operator && isPlanRunning(ramp) && !ramp.paused);
   byId("resume").hidden = !(operator && isPlanRunning(ramp) && ramp.paused);
-  byId("rollback").hidden = !(operator && ramp && !isAbandoned(ramp));
-  if (ramp) {
+  const baseIsRetired = versions.some(({ name, state }) => name === ramp?.base && state === "retired");
+  byId("rollback").hidden = !(operator && ramp && !isAbandoned(ramp) && !baseIsRetired);
+  if (ramp && !byId("confirm").open) {
     show("confirm-text", `From the next window boundary, every bucket goes back to ${ramp.base}. `
       + `Windows that have already opened stay with their owners, ${ramp.candidate} included.`);
   }
 }
 
 export function listenToButtons(refresh) {
-  const run = async (name) => {
+  const run = async (name, fields) => {
     byId(name).disabled = true;
     try {
-      show("command-result", el("span.good", (await command(name)).message));
+      show("command-result", el("span.good", (await command(name, fields)).message));
     } catch (error) {
       const known = error.status < 500;
       show("command-result", el("span.bad", known ? error.message : "The outcome is unknown. It is safe to try again."));
     }
+    resultState = null;
     byId(name).disabled = false;
     refresh();
   };
   byId("pause").onclick = () => run("pause");
   byId("resume").onclick = () => run("resume");
-  byId("rollback").onclick = () => byId("confirm").showModal();
+  let confirmed;
+  byId("rollback").onclick = () => {
+    confirmed = candidate;
+    byId("confirm").showModal();
+  };
   byId("confirm-no").onclick = () => byId("confirm").close();
   byId("confirm-yes").onclick = () => {
     byId("confirm").close();
-    run("rollback");
+    run("rollback", { candidate: confirmed });
   };
 }

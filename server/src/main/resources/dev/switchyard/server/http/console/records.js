@@ -5,16 +5,23 @@ import { byId, clock, duration, el, grouped, note, pill, plural, show, table, ve
 
 const MAX_DIFFERENCES = 6;
 const LOOKUP_WINDOWS = 6;
+const SHOWN_TRAIL = 8;
 const SHOWN_ADJUSTMENTS = 10;
 const ADJUSTMENT_PAGES = 20;
 
-export function showDifferences(comparisons) {
+let chosen = null;
+
+/** What a build showed says nothing of the one that it was patched to. */
+export function showDifferences(ofAnyBuild, trail) {
+  const patches = trail.filter(({ action }) => action === "patch");
+  const comparisons = ofAnyBuild.filter(({ version, window }) => !patches.some(({ time, detail }) =>
+    detail.startsWith(`${version} to `) && Date.parse(time) >= window.start_s * 1000));
   const complete = comparisons.filter((comparison) => comparison.complete);
   const newest = complete.at(-1);
   if (!newest) {
     show("differences", note(comparisons.length
       ? "The shadow fell too far behind to be compared."
-      : "Nothing has run in shadow yet. A ramp plan starts with a shadow run."));
+      : "No present build has run in shadow. A ramp plan starts with a shadow run."));
     return;
   }
   const ofVersion = complete.filter((comparison) => comparison.version === newest.version);
@@ -33,7 +40,7 @@ export function showDifferences(comparisons) {
 
 export function showTrail(entries) {
   show("trail", entries.length === 0 ? note("Nothing yet.") : table(["Log time", "By", "Action", "Detail", "#Epoch"],
-    entries.toReversed().map(({ time, actor, action, detail, epoch }) =>
+    entries.slice(-SHOWN_TRAIL).toReversed().map(({ time, actor, action, detail, epoch }) =>
       [time.replace("T", " ").replace("Z", ""), actor, el("b", action.replaceAll("_", " ")), detail, epoch])));
 }
 
@@ -42,20 +49,35 @@ export function showWindowSizes(status) {
   for (const sizeS of status.settings.windows_s) byId("size").add(new Option(duration(sizeS), sizeS));
 }
 
-export async function lookUp(status, tenant) {
+export function chooseTenant(name) {
+  chosen = name === null ? null : { name };
+  show("usage");
+}
+
+export async function lookUp(status) {
+  const asked = chosen;
+  if (!asked) return;
   const sizeS = Number(byId("size").value);
   const to = new Date((Math.floor(Date.parse(status.log_time) / 1000 / sizeS) + 1) * sizeS * 1000);
   const from = new Date(to - LOOKUP_WINDOWS * sizeS * 1000);
   const query = new URLSearchParams({ window: `${sizeS}s`, from: from.toISOString(), to: to.toISOString() });
   try {
-    const [{ windows }, adjustments] = await Promise.all([
-      get(`v1/tenants/${encodeURIComponent(tenant)}/usage?${query}`),
-      adjustmentsOf(tenant, duration(sizeS)),
-    ]);
-    show("usage", table(["Window", "State", "Meter", "Owner", "#Count", "#Value"],
-      windows.toReversed().flatMap((window) => usageRows(status, window))), adjustmentTable(status, adjustments));
+    const read = async (tenant) => {
+      const [{ windows }, adjustments] = await Promise.all([
+        get(`v1/tenants/${encodeURIComponent(tenant)}/usage?${query}`),
+        adjustmentsOf(tenant, duration(sizeS)),
+      ]);
+      return { tenant, windows, adjustments };
+    };
+    // A name can end in a space, but one that was pasted seldom means to.
+    let found = await read(asked.name);
+    const trimmed = asked.name.trim();
+    if (trimmed && trimmed !== asked.name && !found.windows.some(({ totals }) => totals?.length)) found = await read(trimmed);
+    if (asked !== chosen) return;
+    show("usage", note(`Tenant “${found.tenant}”`), table(["Window", "State", "Meter", "Owner", "#Count", "#Value"],
+      found.windows.toReversed().flatMap((window) => usageRows(status, window))), adjustmentTable(status, found.adjustments));
   } catch (error) {
-    show("usage", el("p.bad", error.message));
+    if (asked === chosen) show("usage", el("p.bad", error.message));
   }
 }
 
