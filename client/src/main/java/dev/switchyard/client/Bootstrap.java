@@ -1,7 +1,7 @@
 package dev.switchyard.client;
 
-import dev.switchyard.client.internal.Failures;
-import dev.switchyard.client.internal.Layout;
+import dev.switchyard.routing.Layout;
+import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import java.net.URI;

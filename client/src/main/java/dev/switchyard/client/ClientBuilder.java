@@ -1,13 +1,13 @@
 package dev.switchyard.client;
 
 import dev.switchyard.client.api.Endpoints;
-import dev.switchyard.client.internal.Carrier;
-import dev.switchyard.client.internal.IngestProtocol;
-import dev.switchyard.client.internal.Layout;
-import dev.switchyard.client.internal.LeaderDirectory;
-import dev.switchyard.client.internal.Router;
-import dev.switchyard.client.internal.RoutingPolicy;
-import dev.switchyard.client.internal.RpcCarrier;
+import dev.switchyard.routing.Carrier;
+import dev.switchyard.routing.EventRouter;
+import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.routing.Layout;
+import dev.switchyard.routing.LeaderDirectory;
+import dev.switchyard.routing.RoutingPolicy;
+import dev.switchyard.routing.RpcCarrier;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
@@ -128,7 +128,7 @@ public final class ClientBuilder {
             directory.learn(layout);
             RoutingPolicy policy = RoutingPolicy.forClient(giveUpAfter);
             Carrier carrier = new RpcCarrier(rpc, backfill ? IngestProtocol.BACKFILL : IngestProtocol.SUBMIT);
-            Router router = new Router(layout.partitioner(), directory, carrier, policy);
+            EventRouter router = new EventRouter(layout.partitioner(), directory, carrier, policy);
             return new RoutingClient(router, memoryBytes, disconnect);
         } catch (RuntimeException e) {
             disconnect.run();

@@ -1,6 +1,6 @@
 package dev.switchyard.client;
 
-import dev.switchyard.client.internal.Router;
+import dev.switchyard.routing.EventRouter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Set;
@@ -16,14 +16,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Router} with a memory budget in front of it, and a thread of its own for the user's callbacks. */
+/** A {@link EventRouter} with a memory budget in front of it, and a thread of its own for the user's callbacks. */
 final class RoutingClient implements SwitchyardClient {
     /** What a result and its bookkeeping take, beside the events themselves. */
     private static final int BYTES_PER_EVENT = 13;
 
     private static final int BYTES_PER_SEND = 512;
 
-    private final Router router;
+    private final EventRouter router;
     private final MemoryBudget budget;
     private final Runnable disconnect;
     private final Set<CompletableFuture<?>> pending = ConcurrentHashMap.newKeySet();
@@ -31,7 +31,7 @@ final class RoutingClient implements SwitchyardClient {
     private final ExecutorService callbacks;
     private volatile @Nullable Thread callbackThread;
 
-    RoutingClient(Router router, long memoryBytes, Runnable disconnect) {
+    RoutingClient(EventRouter router, long memoryBytes, Runnable disconnect) {
         this.router = router;
         this.disconnect = disconnect;
         budget = new MemoryBudget(memoryBytes);

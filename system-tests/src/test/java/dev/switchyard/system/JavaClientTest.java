@@ -12,11 +12,6 @@ import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.UsageEvent;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.WindowTotals;
-import dev.switchyard.client.internal.Carrier;
-import dev.switchyard.client.internal.LeaderDirectory;
-import dev.switchyard.client.internal.Router;
-import dev.switchyard.client.internal.RoutingPolicy;
-import dev.switchyard.client.internal.RpcCarrier;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Amount;
@@ -27,6 +22,11 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.routing.Carrier;
+import dev.switchyard.routing.EventRouter;
+import dev.switchyard.routing.LeaderDirectory;
+import dev.switchyard.routing.RoutingPolicy;
+import dev.switchyard.routing.RpcCarrier;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
@@ -183,7 +183,7 @@ class JavaClientTest {
                     }));
             Settings settings = CLUSTER.settings();
             RoutingPolicy policy = RoutingPolicy.forClient(Duration.ofMinutes(1));
-            try (Router router = new Router(settings.partitioner(), wire.directory, losing, policy)) {
+            try (EventRouter router = new EventRouter(settings.partitioner(), wire.directory, losing, policy)) {
                 router.submit(event, 1, Map.of());
                 CLUSTER.local()
                         .kill(nodeAt(leader.orTimeout(1, TimeUnit.MINUTES).join()));

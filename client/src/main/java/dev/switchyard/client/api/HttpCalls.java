@@ -1,8 +1,8 @@
 package dev.switchyard.client.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.switchyard.client.internal.Loops;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.transport.Loops;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;

@@ -1,7 +1,5 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.client.internal.Failures;
-import dev.switchyard.client.internal.Loops;
 import dev.switchyard.core.control.ClockTrouble;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
@@ -24,7 +22,9 @@ import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.GroupCaller;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcRegistry;

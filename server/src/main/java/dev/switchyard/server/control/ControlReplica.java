@@ -1,6 +1,5 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.client.internal.Loops;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.ClusterClock;
@@ -10,6 +9,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.transport.Loops;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,12 +1,12 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.client.internal.Loops;
 import dev.switchyard.core.control.Census;
 import dev.switchyard.core.control.Heartbeat;
 import dev.switchyard.core.control.Status;
 import dev.switchyard.core.control.StatusReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.NodeConfig;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

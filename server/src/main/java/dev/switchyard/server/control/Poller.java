@@ -1,7 +1,5 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.client.internal.Failures;
-import dev.switchyard.client.internal.Loops;
 import dev.switchyard.core.control.ClockNews;
 import dev.switchyard.core.control.Errand;
 import dev.switchyard.core.control.Member;
@@ -10,6 +8,8 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.server.NodeConfig;
+import dev.switchyard.transport.Failures;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import java.time.Duration;

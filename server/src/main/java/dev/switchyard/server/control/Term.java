@@ -1,6 +1,5 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.client.internal.Loops;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.ClusterClock;
@@ -13,6 +12,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -18,7 +18,7 @@ public enum Access {
         this.needs = needs;
     }
 
-    boolean allows(Grant grant) {
+    public boolean allows(Grant grant) {
         return switch (this) {
             case PUBLIC, ANY_TOKEN -> true;
             case INGEST -> grant.allows(Grant.Role.INGEST);

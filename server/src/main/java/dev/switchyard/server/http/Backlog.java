@@ -8,11 +8,11 @@ import java.util.concurrent.TimeUnit;
  * Sheds senders when one network thread has more sockets ready than it can serve soon. Their requests wait in the kernel,
  * where no budget of bytes sees them. Left there, they would time out, and their senders would all connect again.
  */
-final class Backlog {
+public final class Backlog {
     static final long MAX_TURN_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** So that a pause of the process is not taken for a backlog. */
-    static final int ALWAYS_SERVED = 32;
+    public static final int ALWAYS_SERVED = 32;
 
     private static final long NS_PER_PAUSE_S = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_PAUSE_S = 10;
@@ -27,7 +27,7 @@ final class Backlog {
     }
 
     /** A refused body must still be read, so the further behind a node is, the longer it asks senders to stay away. */
-    static Problem refusal(long waitedNs) {
+    public static Problem refusal(long waitedNs) {
         long pauseS = Math.max(1, Math.min(MAX_PAUSE_S, (waitedNs - MAX_TURN_NS) / NS_PER_PAUSE_S));
         return new Problem(
                 429,

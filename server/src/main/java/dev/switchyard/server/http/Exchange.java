@@ -27,14 +27,14 @@ final class Exchange {
     private static final long MAX_DISCARDED_BYTES = 128L * 1024 * 1024;
 
     private final HttpRequest head;
-    private Router.@Nullable Match match;
+    private RouteTable.@Nullable Match match;
     private @Nullable Problem refusal;
     private byte[] body = Bytes.EMPTY.array();
     private long received;
     private int heldBytes;
     private boolean hopeless;
 
-    Exchange(HttpRequest head, Router router, Executor thread) {
+    Exchange(HttpRequest head, RouteTable router, Executor thread) {
         this.head = head;
         if (head.decoderResult().isFailure()) {
             failToParse(head.decoderResult().cause());
@@ -65,7 +65,7 @@ final class Exchange {
     }
 
     private boolean sendsEvents() {
-        return routePath().equals(EventsRoute.PATH);
+        return routePath().equals(Route.EVENTS_PATH);
     }
 
     /** The name of its token. */
@@ -143,7 +143,7 @@ final class Exchange {
         return new Problem(503, "the cluster cannot be sure of the answer: " + why).response();
     }
 
-    private void reserve(Router.Match matched, long needed) {
+    private void reserve(RouteTable.Match matched, long needed) {
         int max = matched.route().maxBodyBytes();
         if (needed > max) {
             throw new Problem(413, max == 0 ? "this call takes no body" : "the body is over " + (max >> 20) + " MiB");

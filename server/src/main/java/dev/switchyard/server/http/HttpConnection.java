@@ -30,7 +30,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Beyond the longest audit. Routes have their own timeouts; this is for one that never answers. */
     private static final Duration ANSWER_TIME = Duration.ofHours(1);
 
-    private final Router router;
+    private final RouteTable router;
     private final HttpLimits limits;
     private final ReadLimiter replies;
     private final NodeMetrics metrics;
@@ -44,7 +44,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private volatile long deadlineNs;
 
     HttpConnection(
-            Router router, HttpLimits limits, ReadLimiter replies, NodeMetrics metrics, EventLoopGroup ingestLoops) {
+            RouteTable router,
+            HttpLimits limits,
+            ReadLimiter replies,
+            NodeMetrics metrics,
+            EventLoopGroup ingestLoops) {
         this.ingestLoops = ingestLoops;
         this.router = router;
         this.limits = limits;
@@ -92,7 +96,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void take(ChannelHandlerContext context, Object message) {
-        if (!moved && message instanceof HttpRequest head && head.uri().startsWith(EventsRoute.PATH)) {
+        if (!moved && message instanceof HttpRequest head && head.uri().startsWith(Route.EVENTS_PATH)) {
             waiting.addFirst(message);
             moveToIngest(context);
             return;

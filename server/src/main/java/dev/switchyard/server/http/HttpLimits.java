@@ -9,10 +9,10 @@ import java.time.Duration;
  * @param stall how long a body or a reply may make no progress
  * @param ingestBytes the bodies of {@code POST /v1/events} that are arriving or unanswered
  */
-record HttpLimits(Duration idle, Duration stall, int connections, long ingestBytes) {
+public record HttpLimits(Duration idle, Duration stall, int connections, long ingestBytes) {
     private static final long MIB = 1024 * 1024;
 
-    static HttpLimits defaults() {
+    public static HttpLimits defaults() {
         long share = Math.max(32 * MIB, Math.min(256 * MIB, Runtime.getRuntime().maxMemory() / 8));
         // More than a core gets through in a fraction of a second would only wait until its senders sent it again.
         long ingest = Math.min(share, 32 * MIB * Runtime.getRuntime().availableProcessors());

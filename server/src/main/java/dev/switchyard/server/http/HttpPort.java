@@ -30,24 +30,24 @@ import org.jspecify.annotations.Nullable;
  * The listening socket and its connections. Each begins on threads of its own, and moves to the node's threads for ingest
  * once it begins to send events. So thousands of busy senders cannot keep an operator or a reader waiting.
  */
-final class HttpPort implements AutoCloseable {
+public final class HttpPort implements AutoCloseable {
     private static final int READ_BYTES = 256 * 1024;
     /** Room for a tenant of 1,024 bytes with each one escaped, and for binary mode's attributes. */
     private static final int MAX_LINE_BYTES = 8 * 1024;
 
     private static final int MAX_HEADER_BYTES = 32 * 1024;
-    /** Many, so that a rush waits in a {@link Lobby} and not in the kernel, which serves the oldest first. */
+    /** Many, so that a rush waits in a {@link HandshakeQueue} and not in the kernel, which serves the oldest first. */
     private static final int ACCEPTS_PER_TURN = 1024;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Network front = new Network(Math.min(4, Runtime.getRuntime().availableProcessors()));
-    private final Map<EventLoop, Lobby> lobbies = new ConcurrentHashMap<>();
+    private final Map<EventLoop, HandshakeQueue> lobbies = new ConcurrentHashMap<>();
     private final ServerBootstrap bootstrap;
 
-    HttpPort(
+    public HttpPort(
             EventLoopGroup loops,
             @Nullable SslContext tls,
-            Router router,
+            RouteTable router,
             HttpLimits limits,
             ReadLimiter replies,
             NodeMetrics metrics) {
@@ -89,11 +89,11 @@ final class HttpPort implements AutoCloseable {
     }
 
     /** A task that is merely queued would run before the next read. */
-    private static Lobby lobby(EventLoop loop) {
-        return new Lobby(task -> loop.schedule(task, 1, TimeUnit.MILLISECONDS), System::nanoTime);
+    private static HandshakeQueue lobby(EventLoop loop) {
+        return new HandshakeQueue(task -> loop.schedule(task, 1, TimeUnit.MILLISECONDS), System::nanoTime);
     }
 
-    int listen(String host, int port) {
+    public int listen(String host, int port) {
         Channel listener = bootstrap.bind(host, port).syncUninterruptibly().channel();
         channels.add(listener);
         return ((InetSocketAddress) listener.localAddress()).getPort();

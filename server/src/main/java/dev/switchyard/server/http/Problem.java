@@ -15,7 +15,7 @@ public final class Problem extends RuntimeException {
         this(status, detail, Map.of());
     }
 
-    Problem(int status, String detail, Map<String, String> headers) {
+    public Problem(int status, String detail, Map<String, String> headers) {
         super(detail, null, false, false);
         this.status = status;
         this.headers = headers;
@@ -25,7 +25,7 @@ public final class Problem extends RuntimeException {
         return new Problem(400, detail);
     }
 
-    Response response() {
+    public Response response() {
         String title = HttpResponseStatus.valueOf(status).reasonPhrase();
         Document document = new Document("about:blank", title, status, String.valueOf(getMessage()));
         return new Response(status, "application/problem+json", Json.encode(document), headers);

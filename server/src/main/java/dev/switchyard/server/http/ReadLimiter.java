@@ -16,12 +16,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Shares turns or bytes among readers, who are told apart by their tokens. None can take all, so none can shut out the rest. */
-final class ReadLimiter {
+public final class ReadLimiter {
     /**
      * @param each what one reader may hold. A larger claim counts as this much.
      * @param queue how many of one reader's claims may wait
      */
-    record Limits(long total, long each, int queue, Duration patience) {}
+    public record Limits(long total, long each, int queue, Duration patience) {}
 
     private record Waiter(long amount, CompletableFuture<Runnable> granted) {}
 
@@ -33,35 +33,35 @@ final class ReadLimiter {
     private long taken;
 
     /** @param starter wakes those who waited, since a chain of them would overflow one stack */
-    ReadLimiter(Limits limits, Function<String, Problem> refusal, Executor starter) {
+    public ReadLimiter(Limits limits, Function<String, Problem> refusal, Executor starter) {
         this.limits = limits;
         this.refusal = refusal;
         this.starter = starter;
     }
 
-    synchronized long taken() {
+    public synchronized long taken() {
         return taken;
     }
 
     /** Runs a task in a turn. */
-    <T> CompletableFuture<T> run(String reader, Supplier<CompletableFuture<T>> task) {
+    public <T> CompletableFuture<T> run(String reader, Supplier<CompletableFuture<T>> task) {
         CompletableFuture<Runnable> turn = take(reader, 1);
         return turn.thenCompose(release -> task.get())
                 .whenComplete((result, failure) -> turn.thenAccept(Runnable::run));
     }
 
     /** Returns what gives it back, or null if it is not free now. */
-    synchronized @Nullable Runnable tryTake(String reader, long wanted) {
+    public synchronized @Nullable Runnable tryTake(String reader, long wanted) {
         long amount = Math.min(wanted, limits.each);
         return fits(reader, amount) ? grant(reader, amount) : null;
     }
 
-    Problem refusal(String reader) {
+    public Problem refusal(String reader) {
         return refusal.apply(reader);
     }
 
     /** The future gives what gives it back, or fails with the refusal. */
-    synchronized CompletableFuture<Runnable> take(String reader, long wanted) {
+    public synchronized CompletableFuture<Runnable> take(String reader, long wanted) {
         Runnable release = waiting.containsKey(reader) ? null : tryTake(reader, wanted);
         if (release != null) {
             return CompletableFuture.completedFuture(release);

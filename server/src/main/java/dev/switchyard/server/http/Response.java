@@ -24,9 +24,9 @@ public record Response(
         Bytes body,
         Map<String, String> headers,
         @Nullable Streamed rest) {
-    static final String JSON = "application/json";
+    public static final String JSON = "application/json";
 
-    static final ObjectMapper MAPPER =
+    public static final ObjectMapper MAPPER =
             Json.MAPPER.copy().registerModule(new SimpleModule().addSerializer(BigDecimal.class, new SumSerializer()));
 
     public Response(int status, String contentType, Bytes body, Map<String, String> headers) {
@@ -46,7 +46,7 @@ public record Response(
         return new Response(status, contentType, body, Map.of());
     }
 
-    static String plain(BigDecimal sum) {
+    public static String plain(BigDecimal sum) {
         return (sum.scale() > 0 ? sum.stripTrailingZeros() : sum).toPlainString();
     }
 

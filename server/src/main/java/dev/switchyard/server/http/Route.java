@@ -20,6 +20,9 @@ public record Route(
         int maxBodyBytes,
         Bodies bodies,
         Handler handler) {
+    /** Nearly every request is for this one, so the port treats it apart. */
+    public static final String EVENTS_PATH = "/v1/events";
+
     private static final int SMALL_BODY_BYTES = 1024 * 1024;
 
     /** Runs on a network thread, and must not block. */
@@ -35,7 +38,7 @@ public record Route(
             return new Bodies(new ByteBudget(bytes), () -> {});
         }
 
-        void takeOrRefuse(long more) {
+        public void takeOrRefuse(long more) {
             if (!bytes.tryTake(more)) {
                 whenFull.run();
                 throw new Problem(429, "this node has too many requests in flight, and took nothing of this one");
@@ -59,7 +62,7 @@ public record Route(
         return withBody(maxBytes, Bodies.of(maxInFlightBytes));
     }
 
-    Route withBody(int maxBytes, Bodies room) {
+    public Route withBody(int maxBytes, Bodies room) {
         return new Route(method, path, access, query, maxBytes, room, handler);
     }
 }

@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The console's files and the OpenAPI document. They hold nothing of the cluster, so they need no token. */
-final class StaticRoutes {
+public final class StaticRoutes {
     private static final Map<String, String> HEADERS = Map.of(
             "Content-Security-Policy",
             "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
@@ -38,7 +38,7 @@ final class StaticRoutes {
 
     private StaticRoutes() {}
 
-    static List<Route> routes() {
+    public static List<Route> routes() {
         return FILES.stream()
                 .map(file -> route(file.equals("console/index.html") ? "/" : "/" + file, file))
                 .toList();

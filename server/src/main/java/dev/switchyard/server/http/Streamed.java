@@ -17,7 +17,7 @@ public record Streamed(Source<Bytes> parts, Executor threads, Runnable release) 
         return CompletableFuture.supplyAsync(() -> orEmpty(parts.next()), threads);
     }
 
-    static Bytes orEmpty(@Nullable Bytes part) {
+    public static Bytes orEmpty(@Nullable Bytes part) {
         return part == null ? Bytes.EMPTY : part;
     }
 }

@@ -1,6 +1,5 @@
 package dev.switchyard.server.ingest;
 
-import dev.switchyard.client.internal.PartitionIngress;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -9,6 +8,7 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.RestCheck;
+import dev.switchyard.routing.PartitionIngress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

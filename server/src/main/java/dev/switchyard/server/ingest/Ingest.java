@@ -1,22 +1,22 @@
 package dev.switchyard.server.ingest;
 
 import dev.switchyard.client.BatchResult;
-import dev.switchyard.client.internal.Carrier;
-import dev.switchyard.client.internal.IngestProtocol;
-import dev.switchyard.client.internal.Leaders;
-import dev.switchyard.client.internal.Loops;
-import dev.switchyard.client.internal.PartitionIngress;
-import dev.switchyard.client.internal.Router;
-import dev.switchyard.client.internal.RoutingPolicy;
-import dev.switchyard.client.internal.RpcCarrier;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.routing.Carrier;
+import dev.switchyard.routing.EventRouter;
+import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.routing.Leaders;
+import dev.switchyard.routing.PartitionIngress;
+import dev.switchyard.routing.RoutingPolicy;
+import dev.switchyard.routing.RpcCarrier;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ingest.refused.Refusals;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcRegistry;
 import java.time.Duration;
@@ -50,9 +50,9 @@ public final class Ingest implements AutoCloseable {
     private final PartitionIngress localBackfill;
     private final PartitionIngress backfillFromClients;
     private final Relay relay;
-    private final Router toLeaders;
-    private final Router toRelays;
-    private final Router backfillToLeaders;
+    private final EventRouter toLeaders;
+    private final EventRouter toRelays;
+    private final EventRouter backfillToLeaders;
     private final Refusals refusals;
     private volatile boolean large;
 
@@ -83,11 +83,12 @@ public final class Ingest implements AutoCloseable {
         RoutingPolicy policy = RoutingPolicy.forGateway(
                 GATEWAY_PATIENCE,
                 Math.min(MAX_GATEWAY_BYTES, Runtime.getRuntime().maxMemory() / 16));
-        toLeaders = new Router(settings.partitioner(), leaders, carrier(self, local, new RpcCarrier(peers)), policy);
+        toLeaders =
+                new EventRouter(settings.partitioner(), leaders, carrier(self, local, new RpcCarrier(peers)), policy);
         Carrier backfills = carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL));
-        backfillToLeaders = new Router(settings.partitioner(), leaders, backfills, policy);
+        backfillToLeaders = new EventRouter(settings.partitioner(), leaders, backfills, policy);
         relay = new Relay(toLeaders);
-        toRelays = new Router(
+        toRelays = new EventRouter(
                 settings.partitioner(),
                 Relay.chosenBy(self, partitions, leaders),
                 carrier(self, relay, new RpcCarrier(peers, IngestProtocol.RELAY)),

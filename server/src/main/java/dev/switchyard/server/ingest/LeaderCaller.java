@@ -1,14 +1,14 @@
 package dev.switchyard.server.ingest;
 
-import dev.switchyard.client.internal.Failures;
-import dev.switchyard.client.internal.LeaderDirectory;
-import dev.switchyard.client.internal.Leaders;
-import dev.switchyard.client.internal.Loops;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.routing.LeaderDirectory;
+import dev.switchyard.routing.Leaders;
 import dev.switchyard.server.NodeConfig;
+import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.GroupCaller;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;

@@ -1,9 +1,9 @@
 package dev.switchyard.server.ingest;
 
-import dev.switchyard.client.internal.Claim;
-import dev.switchyard.client.internal.IngestProtocol;
-import dev.switchyard.client.internal.Loops;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.routing.Claim;
+import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcHandler;
 import java.util.ArrayDeque;

@@ -1,14 +1,14 @@
 package dev.switchyard.server.ingest;
 
-import dev.switchyard.client.internal.Claim;
-import dev.switchyard.client.internal.IngestProtocol;
-import dev.switchyard.client.internal.Layout;
-import dev.switchyard.client.internal.Loops;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.routing.Claim;
+import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.routing.Layout;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.RpcRegistry;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,14 +1,14 @@
 package dev.switchyard.server.ingest;
 
 import dev.switchyard.client.BatchResult;
-import dev.switchyard.client.internal.Leaders;
-import dev.switchyard.client.internal.PartitionIngress;
-import dev.switchyard.client.internal.Router;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.routing.EventRouter;
+import dev.switchyard.routing.Leaders;
+import dev.switchyard.routing.PartitionIngress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +23,10 @@ final class Relay implements PartitionIngress {
     /** More would spread a block's load further, and gather less. */
     private static final int RELAYS_PER_BLOCK = 8;
 
-    private final Router toLeaders;
+    private final EventRouter toLeaders;
 
     /** @param toLeaders must not resend what a leader has looked at, so that a run is judged at one log time */
-    Relay(Router toLeaders) {
+    Relay(EventRouter toLeaders) {
         this.toLeaders = toLeaders;
     }
 

@@ -1,12 +1,12 @@
 package dev.switchyard.server.ingest;
 
-import dev.switchyard.client.internal.Answers;
-import dev.switchyard.client.internal.IngestProtocol;
-import dev.switchyard.client.internal.PartitionIngress;
-import dev.switchyard.client.internal.Run;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.routing.Answers;
+import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.routing.PartitionIngress;
+import dev.switchyard.routing.Run;
 import dev.switchyard.transport.RpcException;
 import java.security.SecureRandom;
 import java.util.ArrayList;

@@ -9,8 +9,8 @@ import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.http.Problem;
-import dev.switchyard.server.http.RowReads;
 import java.util.List;
 
 /** One large sealed window, as a backup's frames. */

@@ -1,11 +1,11 @@
 package dev.switchyard.server.metrics;
 
-import dev.switchyard.client.internal.PartitionIngress;
 import dev.switchyard.core.control.Status;
 import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.runtime.MemoryBudget;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;

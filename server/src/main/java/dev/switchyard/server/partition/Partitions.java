@@ -1,6 +1,5 @@
 package dev.switchyard.server.partition;
 
-import dev.switchyard.client.internal.PartitionIngress;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.partition.Cadence;
@@ -12,6 +11,7 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
+import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ledger.CommitSender;

@@ -1,6 +1,6 @@
 package dev.switchyard.server.runtime;
 
-import dev.switchyard.client.internal.Loops;
+import dev.switchyard.transport.Loops;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;

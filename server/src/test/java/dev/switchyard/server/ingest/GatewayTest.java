@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.client.api.LateEvents;
-import dev.switchyard.client.internal.Failures;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts.Outcome;
+import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.RpcException;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,7 +2,6 @@ package dev.switchyard.server.ingest;
 
 import dev.switchyard.client.ClientBuilder;
 import dev.switchyard.client.SwitchyardClient;
-import dev.switchyard.client.internal.PartitionIngress;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Member;
@@ -17,6 +16,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
+import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.transport.Network;

@@ -3,10 +3,6 @@ package dev.switchyard.server.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.client.internal.Carrier;
-import dev.switchyard.client.internal.Leaders;
-import dev.switchyard.client.internal.Router;
-import dev.switchyard.client.internal.RoutingPolicy;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -17,6 +13,10 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
+import dev.switchyard.routing.Carrier;
+import dev.switchyard.routing.EventRouter;
+import dev.switchyard.routing.Leaders;
+import dev.switchyard.routing.RoutingPolicy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -55,7 +55,7 @@ class RelayTest {
             Arrays.fill(codes, Verdict.ACCEPTED.code());
             return new Verdicts(Outcome.JUDGED, nowS, codes);
         };
-        try (Router router = router(group -> "a:1", leader, PATIENT)) {
+        try (EventRouter router = router(group -> "a:1", leader, PATIENT)) {
             List<CompletableFuture<Verdicts>> answers = IntStream.range(0, 20)
                     .mapToObj(run -> new Relay(router).submit(0, events(run * 100, 100)))
                     .toList();
@@ -77,16 +77,16 @@ class RelayTest {
     }
 
     private static Verdicts relayed(Leaders leaders, Outcome outcome, Duration patience) {
-        try (Router router = router(leaders, run -> Verdicts.of(outcome), patience)) {
+        try (EventRouter router = router(leaders, run -> Verdicts.of(outcome), patience)) {
             return new Relay(router).submit(0, events(0, 1)).join();
         }
     }
 
-    private static Router router(Leaders leaders, Function<Bytes, Verdicts> leader, Duration patience) {
+    private static EventRouter router(Leaders leaders, Function<Bytes, Verdicts> leader, Duration patience) {
         Carrier carrier = (address, runs) -> runs.stream()
                 .map(run -> CompletableFuture.completedFuture(leader.apply(run.events())))
                 .toList();
-        return new Router(new Partitioner(1, 1, 1), leaders, carrier, RoutingPolicy.forGateway(patience, 1 << 28));
+        return new EventRouter(new Partitioner(1, 1, 1), leaders, carrier, RoutingPolicy.forGateway(patience, 1 << 28));
     }
 
     /** Of a kilobyte each, and told apart by their times. */

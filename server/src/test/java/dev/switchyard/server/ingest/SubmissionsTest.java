@@ -2,12 +2,12 @@ package dev.switchyard.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.client.internal.Answers;
-import dev.switchyard.client.internal.IngestProtocol;
-import dev.switchyard.client.internal.Loops;
-import dev.switchyard.client.internal.Run;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.routing.Answers;
+import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.routing.Run;
+import dev.switchyard.transport.Loops;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

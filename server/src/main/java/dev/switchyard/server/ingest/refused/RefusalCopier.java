@@ -1,8 +1,8 @@
 package dev.switchyard.server.ingest.refused;
 
-import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.transport.Rpc;
 import java.time.Duration;
 import java.util.Arrays;

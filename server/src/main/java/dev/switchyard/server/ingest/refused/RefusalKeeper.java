@@ -1,6 +1,6 @@
 package dev.switchyard.server.ingest.refused;
 
-import dev.switchyard.client.internal.Loops;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.client.api.RefusedEvents;
-import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.core.control.Member;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.server.ingest.refused.RefusalPage.Entry;
 import dev.switchyard.transport.Rpc;
 import java.time.Duration;

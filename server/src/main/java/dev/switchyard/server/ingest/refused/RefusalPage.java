@@ -1,9 +1,9 @@
 package dev.switchyard.server.ingest.refused;
 
-import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.routing.IngestProtocol;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package dev.switchyard.server.ingest.refused;
 
-import dev.switchyard.client.internal.IngestProtocol;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.routing.IngestProtocol;
 
 /** Asks a node for the entries whose keys start with a prefix and come after a key. It gets at least one, if any. */
 record RefusalQuery(RefusalList list, byte[] prefix, byte[] after, int maxEntries, int maxBytes) {

@@ -1,12 +1,12 @@
 package dev.switchyard.server.ingest.refused;
 
-import dev.switchyard.client.internal.IngestProtocol;
-import dev.switchyard.client.internal.PartitionIngress;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.InvalidEvent;
+import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;

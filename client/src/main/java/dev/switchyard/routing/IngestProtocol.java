@@ -1,0 +1,43 @@
+package dev.switchyard.routing;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import java.time.Duration;
+
+/** The methods that the client port and the peer port both serve. Each request and reply starts with the format. */
+public final class IngestProtocol {
+    /** Replies with a {@link Layout}. */
+    public static final int LAYOUT = 60;
+    /** Takes the digest of the last {@link Claim}s seen, and replies with the node's claims once they differ. */
+    public static final int WATCH = 61;
+    /** Takes {@link Run}s, and replies with {@link Answers}. */
+    public static final int SUBMIT = 62;
+    /** Takes the ticket of some {@link Answers}, and replies with the answers that were missing. */
+    public static final int COLLECT = 63;
+    /** On the peer port only: replies with some of the events that the node keeps as refused. */
+    public static final int LIST_REFUSALS = 64;
+    /** On the peer port only: as {@link #SUBMIT}, but the node passes each run on to its leader. */
+    public static final int RELAY = 65;
+
+    /** On the peer port only: takes another node's refusals, to keep a copy. */
+    public static final int COPY_REFUSALS = 66;
+
+    /** As {@link #SUBMIT}, but an event that is too late and has never counted becomes an adjustment. */
+    public static final int BACKFILL = 67;
+
+    /** How long a node holds a {@link #WATCH} while nothing changes. */
+    public static final Duration WATCH_HOLD = Duration.ofSeconds(10);
+
+    private static final int FORMAT = 1;
+
+    private IngestProtocol() {}
+
+    public static Encoder start() {
+        return new Encoder().putByte(FORMAT);
+    }
+
+    public static Decoder open(Bytes message) {
+        return new Decoder(message).expectFormat(FORMAT, "an ingest message");
+    }
+}

@@ -1,0 +1,223 @@
+package dev.switchyard.routing;
+
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's chunks from intake to verdict: what is in flight, and what is sent again when. One thread owns it. */
+final class LogQueue {
+    /** A leader that hands over in good order still answers what it holds. */
+    private static final long HANDOVER_GRACE_MS = 100;
+
+    private static final long FIRST_PAUSE_MS = 10;
+    private static final long MAX_LEADERLESS_PAUSE_MS = 80;
+    private static final long MAX_PAUSE_MS = 1_000;
+    /** Past this wait for a verdict, new events gather for a quarter of the excess before they leave. */
+    private static final long PROMPT_MS = 200;
+
+    /** An event that is early by log time is unknown until a later tick. */
+    private static final long UNJUDGED_PAUSE_MS = 250;
+    /** A node that has just started may not know a good token yet. */
+    private static final long DENIED_PATIENCE_MS = 5_000;
+
+    final GroupId group;
+    final Intake intake;
+
+    private final RoutingPolicy policy;
+    private final Set<Flight> flights = new LinkedHashSet<>();
+    private final Queue<Chunk> again = new PriorityQueue<>(Comparator.comparingLong(chunk -> chunk.sequence));
+    private final Deque<Resting> resting = new ArrayDeque<>();
+    private @Nullable String leader;
+    private long leaderSinceMs;
+    private long flyingBytes;
+    private long pauseMs;
+    private long pausedUntilMs;
+    private Setback lastSetback = Setback.NO_LEADER;
+
+    /** One attempt. Each is equal only to itself, so the answer to an abandoned one is ignored. */
+    static final class Flight {
+        final LogQueue route;
+        final Chunk chunk;
+        final String address;
+        final long sentMs;
+
+        Flight(LogQueue route, Chunk chunk, String address, long sentMs) {
+            this.sentMs = sentMs;
+            this.route = route;
+            this.chunk = chunk;
+            this.address = address;
+        }
+    }
+
+    private record Resting(Chunk chunk, long untilMs) {}
+
+    LogQueue(int partition, RoutingPolicy policy, AtomicLong routerBytes) {
+        this.policy = policy;
+        group = GroupId.partition(partition);
+        intake = new Intake(routerBytes, policy.maxPartitionBytes());
+    }
+
+    /** Gives up on what is overdue, takes back what an old leader holds, and hands out what can leave now. */
+    void advance(@Nullable String newestLeader, long nowMs, Consumer<Flight> departures) {
+        if (newestLeader != null && !newestLeader.equals(leader)) {
+            leader = newestLeader;
+            leaderSinceMs = nowMs;
+            pauseMs = 0;
+            pausedUntilMs = 0;
+        }
+        while (!resting.isEmpty() && resting.element().untilMs <= nowMs) {
+            again.add(resting.remove().chunk);
+        }
+        long overdueMs = nowMs - policy.patienceMs();
+        boolean graceOver = nowMs - leaderSinceMs >= HANDOVER_GRACE_MS;
+        recall(flight -> flight.chunk.createdMs <= overdueMs || (graceOver && !flight.address.equals(leader)));
+        giveUpOnWaiting(overdueMs, newestLeader == null ? Setback.NO_LEADER : lastSetback);
+        if (newestLeader != null && nowMs >= pausedUntilMs) {
+            depart(newestLeader, nowMs, departures);
+        }
+        if (flyingBytes >= policy.maxFlyingBytes()) {
+            giveUpOnWaiting(nowMs - policy.maxQueuedMs(), Setback.OVERLOADED);
+        }
+    }
+
+    void answered(Flight flight, Verdicts verdicts, long nowMs) {
+        Chunk chunk = flight.chunk;
+        if (verdicts.outcome() == Verdicts.Outcome.MALFORMED) {
+            byte[] codes = new byte[chunk.count()];
+            Arrays.fill(codes, Verdict.INVALID.code());
+            judged(flight, codes, 0, nowMs);
+        } else if (verdicts.outcome() == Verdicts.Outcome.JUDGED && verdicts.codes().length == chunk.count()) {
+            if (!verdicts.details().isEmpty() && flights.contains(flight)) {
+                chunk.explain(verdicts.details());
+            }
+            judged(flight, verdicts.codes(), verdicts.loggedAtS(), nowMs);
+        } else {
+            failed(flight, Setback.of(verdicts.outcome()), nowMs);
+        }
+    }
+
+    void failed(Flight flight, Setback setback, long nowMs) {
+        if (!land(flight)) {
+            return;
+        }
+        lastSetback = setback;
+        pauseMs = resends(setback) ? pauseMs : 0;
+        // Where the refusal is passed on instead, a pause would only make the next one slow.
+        if (resends(setback) && flight.address.equals(leader) && nowMs >= pausedUntilMs) {
+            long longestMs = setback.kind() == Setback.Kind.NOT_TAKEN ? MAX_LEADERLESS_PAUSE_MS : MAX_PAUSE_MS;
+            pauseMs = Math.min(longestMs, Math.max(FIRST_PAUSE_MS, 2 * pauseMs));
+            pausedUntilMs = nowMs + ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1);
+        }
+        resendOrGiveUp(flight.chunk, setback);
+        if (setback.kind() == Setback.Kind.DENIED) {
+            giveUpOnWaiting(nowMs - DENIED_PATIENCE_MS, setback);
+        }
+    }
+
+    void close() {
+        recall(flight -> true);
+        resting.forEach(rest -> again.add(rest.chunk));
+        resting.clear();
+        giveUpOnWaiting(Long.MAX_VALUE, Setback.CLOSED);
+    }
+
+    private void depart(String address, long nowMs, Consumer<Flight> departures) {
+        // A request costs as much as hundreds of events, so a leader that is behind gets fewer and larger ones.
+        long waitedMs = flights.isEmpty() ? 0 : nowMs - flights.iterator().next().sentMs;
+        long gatherMs = Math.max(0, waitedMs - PROMPT_MS) / 4;
+        // After a setback, one chunk at a time finds out whether the leader is back.
+        while (pauseMs == 0 ? flyingBytes < policy.maxFlyingBytes() : flights.isEmpty()) {
+            Chunk chunk = again.isEmpty() ? intake.takeGathered(gatherMs, nowMs) : again.remove();
+            if (chunk == null) {
+                return;
+            }
+            Flight flight = new Flight(this, chunk, address, nowMs);
+            flights.add(flight);
+            flyingBytes += chunk.size();
+            departures.accept(flight);
+        }
+    }
+
+    private boolean land(Flight flight) {
+        boolean flying = flights.remove(flight);
+        flyingBytes -= flying ? flight.chunk.size() : 0;
+        return flying;
+    }
+
+    private void judged(Flight flight, byte[] codes, long loggedAtS, long nowMs) {
+        if (!land(flight)) {
+            return;
+        }
+        pauseMs = 0;
+        // If events run out of time behind a leader that answers, it cannot keep up.
+        lastSetback = Setback.OVERLOADED;
+        Chunk chunk = flight.chunk;
+        intake.hold(-chunk.size());
+        if (policy.resendsAll() && hasUnknown(codes)) {
+            Chunk rest = chunk.settleKnown(codes, loggedAtS);
+            intake.hold(rest.size());
+            resting.add(new Resting(rest, nowMs + UNJUDGED_PAUSE_MS));
+        } else {
+            chunk.settle(codes, loggedAtS);
+        }
+    }
+
+    private static boolean hasUnknown(byte[] codes) {
+        for (byte code : codes) {
+            if (code == Verdict.UNKNOWN.code()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void recall(Predicate<Flight> which) {
+        for (Flight flight : flights.stream().filter(which).toList()) {
+            land(flight);
+            lastSetback = Setback.UNCONFIRMED;
+            resendOrGiveUp(flight.chunk, Setback.UNCONFIRMED);
+        }
+    }
+
+    private void resendOrGiveUp(Chunk chunk, Setback setback) {
+        chunk.inDoubt |= setback.kind() == Setback.Kind.IN_DOUBT;
+        if (resends(setback)) {
+            again.add(chunk);
+        } else {
+            giveUp(chunk, setback);
+        }
+    }
+
+    private boolean resends(Setback setback) {
+        return policy.resendsAll() || setback.kind() == Setback.Kind.NOT_TAKEN;
+    }
+
+    private void giveUpOnWaiting(long createdByMs, Setback setback) {
+        while (!again.isEmpty() && again.element().createdMs <= createdByMs) {
+            Chunk chunk = again.remove();
+            boolean unjudged = chunk.inDoubt && setback.kind() == Setback.Kind.OVERLOADED;
+            giveUp(chunk, unjudged ? Setback.UNCONFIRMED : setback);
+        }
+        for (Chunk chunk = intake.take(createdByMs); chunk != null; chunk = intake.take(createdByMs)) {
+            giveUp(chunk, setback);
+        }
+    }
+
+    private void giveUp(Chunk chunk, Setback setback) {
+        intake.hold(-chunk.size());
+        chunk.giveUp(setback);
+    }
+}

@@ -1,0 +1,15 @@
+package dev.switchyard.routing;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Verdicts;
+import java.util.concurrent.CompletableFuture;
+
+/** The partitions that a node leads, as its ingest handlers see them. Any thread may call it. */
+@FunctionalInterface
+public interface PartitionIngress {
+    /**
+     * Judges a run of events that all belong to one partition, of at most {@link EventFormat#MAX_RUN_BYTES}. The future
+     * always completes normally, within a few seconds.
+     */
+    CompletableFuture<Verdicts> submit(int partition, Bytes events);
+}

@@ -1,0 +1,35 @@
+package dev.switchyard.routing;
+
+import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.transport.RpcException;
+
+/** Why some events got no verdicts. */
+record Setback(Kind kind, String message) {
+    static final Setback NO_LEADER = new Setback(Kind.NOT_TAKEN, "its partition has no leader that can be reached");
+    static final Setback OVERLOADED = new Setback(Kind.OVERLOADED, "the cluster is overloaded");
+    static final Setback UNCONFIRMED = new Setback(Kind.IN_DOUBT, "its partition's leader did not confirm it");
+    static final Setback CLOSED = new Setback(Kind.NOT_TAKEN, "the sender was closed before it had a verdict");
+
+    enum Kind {
+        NOT_TAKEN,
+        OVERLOADED,
+        DENIED,
+        IN_DOUBT
+    }
+
+    static Setback of(Verdicts.Outcome outcome) {
+        return switch (outcome) {
+            case NOT_LEADER -> NO_LEADER;
+            case OVERLOADED -> OVERLOADED;
+            default -> UNCONFIRMED;
+        };
+    }
+
+    static Setback of(RpcException failure) {
+        return switch (failure.kind()) {
+            case UNREACHABLE, NOT_LEADER -> NO_LEADER;
+            case DENIED -> new Setback(Kind.DENIED, "the token was refused: " + failure.getMessage());
+            case NO_REPLY, FAILED -> new Setback(Kind.IN_DOUBT, UNCONFIRMED.message + ": " + failure.getMessage());
+        };
+    }
+}

@@ -1,0 +1,103 @@
+package dev.switchyard.routing;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.Partitioner;
+import java.util.Arrays;
+
+/**
+ * A copy of a run with each partition's events together, in their order. An event's place in it is its <em>slot</em>,
+ * and a partition's events are a <em>share</em>.
+ */
+final class Split {
+    final Delivery delivery;
+    final byte[] array;
+    /** Slot {@code i} lies from {@code offsets[i]} to {@code offsets[i + 1]}. */
+    final int[] offsets;
+
+    private final int[] partitions;
+    /** For each share: first how many events it has, then its next free slot, and at last where its slots end. */
+    private final int[] slotEnds;
+
+    private int shares;
+
+    Split(Bytes run, Delivery delivery, Partitioner partitioner, int partitionCount) {
+        this.delivery = delivery;
+        int count = delivery.travelling();
+        partitions = new int[Math.min(count, partitionCount)];
+        slotEnds = new int[partitions.length];
+        int[] slots = new int[count];
+        int[] lengths = new int[count];
+        findShares(run, partitioner, new short[partitionCount], slots, lengths);
+        offsets = new int[count + 1];
+        giveSlots(slots, lengths);
+        array = new byte[run.length()];
+        for (int event = 0, from = run.offset(); event < count; from += lengths[event++]) {
+            System.arraycopy(run.array(), from, array, offsets[slots[event]], lengths[event]);
+        }
+        delivery.seat(slots);
+    }
+
+    int shares() {
+        return shares;
+    }
+
+    int partition(int share) {
+        return partitions[share];
+    }
+
+    int firstSlot(int share) {
+        return share == 0 ? 0 : slotEnds[share - 1];
+    }
+
+    int endSlot(int share) {
+        return slotEnds[share];
+    }
+
+    /** The end of as many slots as fit in so many bytes, which may be none. */
+    int endWithin(int from, int to, int bytes) {
+        int limit = offsets[from] + Math.max(0, bytes);
+        if (offsets[to] <= limit) {
+            return to;
+        }
+        int found = Arrays.binarySearch(offsets, from, to, limit);
+        return found >= 0 ? found : -found - 2;
+    }
+
+    private void findShares(Bytes run, Partitioner partitioner, short[] shareNumbers, int[] shareOf, int[] lengths) {
+        EventReader reader = new EventReader(run);
+        for (int event = 0; event < lengths.length; event++) {
+            if (!reader.next()) {
+                throw new MalformedException("the run has fewer events than was said");
+            }
+            int partition = partitioner.log(reader);
+            if (shareNumbers[partition] == 0) {
+                partitions[shares] = partition;
+                shareNumbers[partition] = (short) ++shares;
+            }
+            shareOf[event] = shareNumbers[partition] - 1;
+            slotEnds[shareOf[event]]++;
+            lengths[event] = reader.length();
+        }
+        if (reader.next()) {
+            throw new MalformedException("the run has more events than was said");
+        }
+    }
+
+    /** Replaces each event's share with its slot. */
+    private void giveSlots(int[] slots, int[] lengths) {
+        for (int share = 0, slot = 0; share < shares; share++) {
+            int count = slotEnds[share];
+            slotEnds[share] = slot;
+            slot += count;
+        }
+        for (int event = 0; event < slots.length; event++) {
+            slots[event] = slotEnds[slots[event]]++;
+            offsets[slots[event] + 1] = lengths[event];
+        }
+        for (int slot = 0; slot < slots.length; slot++) {
+            offsets[slot + 1] += offsets[slot];
+        }
+    }
+}

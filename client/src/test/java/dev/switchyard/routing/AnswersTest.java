@@ -1,0 +1,23 @@
+package dev.switchyard.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class AnswersTest {
+    @Test
+    void anEventThatMayHaveCountedKeepsItsFlagOnTheWire() {
+        byte[] codes = {Verdict.TOO_LATE.code(), Verdict.MAY_HAVE_COUNTED};
+        Answers sent = new Answers(List.of(Optional.of(new Verdicts(Verdicts.Outcome.JUDGED, 7, codes))), 0);
+
+        Verdicts received = Answers.decode(sent.encode()).verdicts().get(0).orElseThrow();
+
+        assertThat(received.get(1)).isEqualTo(Verdict.TOO_LATE);
+        assertThat(received.mayHaveCounted(0)).isFalse();
+        assertThat(received.mayHaveCounted(1)).isTrue();
+    }
+}

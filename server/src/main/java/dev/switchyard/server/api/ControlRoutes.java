@@ -1,0 +1,115 @@
+package dev.switchyard.server.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Status;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.server.control.ControlClient;
+import dev.switchyard.server.http.Access;
+import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.http.Request;
+import dev.switchyard.server.http.Response;
+import dev.switchyard.server.http.Route;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's status, and what operators ask of it. */
+final class ControlRoutes {
+    private final ControlClient control;
+    private final Executor renderers;
+
+    /** For tokens that may not see all tenants, whose names can be in stuck events, reasons and job settings. */
+    private record BriefStatus(
+            Instant logTime,
+            long epoch,
+            boolean caughtUp,
+            @Nullable String degraded,
+            Settings settings,
+            List<BriefVersion> versions) {}
+
+    private record BriefVersion(String name, Status.VersionState state, double percent) {}
+
+    ControlRoutes(ControlClient control, Executor renderers) {
+        this.control = control;
+        this.renderers = renderers;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/status", Access.ANY_TOKEN, this::status).withQuery("partial"),
+                Route.get("/v1/trail", Access.READ_ALL, this::trail).withQuery("before", "limit"),
+                Route.post("/v1/commands", Access.OPERATE, this::command),
+                Route.post("/v1/ramp/preview", Access.OPERATE, this::preview),
+                Route.post("/v1/jars", Access.OPERATE, this::putJar)
+                        .withBody(ControlClient.MAX_JAR_BYTES, 2L * ControlClient.MAX_JAR_BYTES));
+    }
+
+    private CompletableFuture<Response> status(Request request) {
+        boolean partial = request.flag("partial");
+        return control.status()
+                .thenApply(status -> partial ? status : requireLogTime(status))
+                .thenApplyAsync(status -> Response.json(visible(status, request.grant())), renderers);
+    }
+
+    /** A restarted node has no log time until it hears of one, and a zero would look like time going back. */
+    private static Status requireLogTime(Status status) {
+        if (status.logTime().equals(Instant.EPOCH)) {
+            throw new Problem(503, "this node does not know log time yet; ?partial=true shows what it waits for");
+        }
+        return status;
+    }
+
+    private static Object visible(Status status, Grant grant) {
+        if (Access.OPERATE.allows(grant)) {
+            return status;
+        }
+        if (Access.READ_ALL.allows(grant)) {
+            return Json.MAPPER.<ObjectNode>valueToTree(status).without("tokens");
+        }
+        List<BriefVersion> versions = status.versions().stream()
+                .map(version -> new BriefVersion(version.name(), version.state(), version.percent()))
+                .toList();
+        return new BriefStatus(
+                status.logTime(), status.epoch(), status.caughtUp(), status.degraded(), status.settings(), versions);
+    }
+
+    private CompletableFuture<Response> trail(Request request) {
+        long before = request.number("before", 0, Long.MAX_VALUE, Long.MAX_VALUE);
+        int limit = (int) request.number("limit", 1, 10_000, 100);
+        return control.trail(before, limit)
+                .thenApplyAsync(entries -> Response.json(Map.of("entries", entries)), renderers);
+    }
+
+    private CompletableFuture<Response> command(Request request) {
+        return control.execute(request.json(Command.class), request.grant()).thenApply(ControlRoutes::render);
+    }
+
+    private CompletableFuture<Response> preview(Request request) {
+        if (!(request.json(Command.class) instanceof Command.RampStart plan)) {
+            throw Problem.badRequest("only a ramp_start command has a preview");
+        }
+        return control.preview(plan).thenApply(ControlRoutes::render);
+    }
+
+    private CompletableFuture<Response> putJar(Request request) {
+        // Hashing a large jar takes too long for a network thread.
+        return CompletableFuture.completedFuture(request.body())
+                .thenComposeAsync(control::putJar, renderers)
+                .thenApply(ControlRoutes::render);
+    }
+
+    private static Response render(Outcome outcome) {
+        return switch (outcome.kind()) {
+            case DONE -> Response.of(200, Response.JSON, Json.encode(outcome));
+            case REFUSED -> new Problem(409, outcome.message()).response();
+            case INVALID -> Problem.badRequest(outcome.message()).response();
+        };
+    }
+}

@@ -1,0 +1,120 @@
+package dev.switchyard.server.api.events;
+
+import dev.switchyard.client.BatchResult;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.cloudevents.DecodedEvents;
+import dev.switchyard.server.http.Access;
+import dev.switchyard.server.http.Backlog;
+import dev.switchyard.server.http.HttpLimits;
+import dev.switchyard.server.http.Request;
+import dev.switchyard.server.http.Response;
+import dev.switchyard.server.http.Route;
+import dev.switchyard.server.ingest.Gateway;
+import dev.switchyard.server.ingest.InvalidEvents;
+import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.runtime.MemoryAccount;
+import dev.switchyard.server.runtime.MemoryBudget;
+import dev.switchyard.transport.ByteBudget;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** {@code POST /v1/events}. */
+public final class EventsRoute {
+
+    private static final long MAX_QUEUED_NS = TimeUnit.SECONDS.toNanos(2);
+    /** What an invalid event holds until the reply, though it may have been two bytes long. */
+    private static final long BYTES_PER_PROBLEM = 256;
+    /** The gateway copies a run, so each network thread needs only one buffer. */
+    private static final ThreadLocal<Encoder> RUNS = ThreadLocal.withInitial(Encoder::new);
+
+    private final Gateway gateway;
+    private final InvalidEvents invalid;
+    private final NodeMetrics metrics;
+    private final Executor decoders;
+    private final VerdictWriter.Texts texts;
+    private final Route.Bodies bodies;
+    private final DecodeRoom room;
+
+    public EventsRoute(
+            Settings settings,
+            Gateway gateway,
+            InvalidEvents invalid,
+            NodeMetrics metrics,
+            MemoryBudget memory,
+            HttpLimits limits,
+            Executor decoders) {
+        this.gateway = gateway;
+        this.invalid = invalid;
+        this.metrics = metrics;
+        this.decoders = decoders;
+        texts = new VerdictWriter.Texts(settings);
+        MemoryAccount account = memory.account(MemoryBudget.Use.REQUESTS);
+        long half = account.limitBytes() / 2;
+        bodies = new Route.Bodies(
+                new ByteBudget(Math.min(limits.ingestBytes(), Math.max(half, 2L * EventBody.MAX_BYTES))),
+                () -> account.reachedLimit("Senders over HTTP get 429 until earlier requests are answered."));
+        room = new DecodeRoom(half);
+        account.watch(() -> bodies.bytes().taken() + room.takenBytes());
+    }
+
+    public Route route() {
+        return Route.post(Route.EVENTS_PATH, Access.INGEST, this::post)
+                .withQuery("backfill")
+                .withBody(EventBody.MAX_BYTES, bodies);
+    }
+
+    private CompletableFuture<Response> post(Request request) {
+        // A small body is decoded while it is still in the core's cache.
+        if (request.body().length() <= DecodeRoom.SMALL_BYTES && !EventBody.isCompressed(request.headers())) {
+            return submit(request, request.body(), RUNS.get());
+        }
+        long queuedNs = System.nanoTime();
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(queued -> submitUnlessStale(queued, queuedNs), decoders);
+    }
+
+    /** Bytes are a poor bound on this queue, since a compressed body holds ten times the work. */
+    private CompletableFuture<Response> submitUnlessStale(Request request, long queuedNs) {
+        long waitedNs = System.nanoTime() - queuedNs;
+        if (waitedNs > MAX_QUEUED_NS) {
+            throw Backlog.refusal(waitedNs);
+        }
+        try (DecodeRoom.Turn turn = room.turn()) {
+            Bytes body = request.body();
+            if (EventBody.isCompressed(request.headers())) {
+                body = EventBody.inflate(body, turn);
+            } else {
+                turn.reserve(body.length());
+            }
+            return submit(request, body, new Encoder(body.length() / 2));
+        }
+    }
+
+    private CompletableFuture<Response> submit(Request request, Bytes body, Encoder run) {
+        boolean backfill = request.flag("backfill");
+        DecodedEvents events = EventBody.decode(request.headers(), body, run);
+        VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics);
+        if (events.invalid().isEmpty()) {
+            return judge(events, backfill).thenApplyAsync(writer::write, request.network());
+        }
+        long heldBytes = Math.min(
+                events.invalid().size() * BYTES_PER_PROBLEM, bodies.bytes().capacity() / 2);
+        bodies.takeOrRefuse(heldBytes);
+        return judge(events, backfill)
+                .thenCombineAsync(
+                        invalid.keep(events.invalid()), (judged, kept) -> writer.write(judged), request.network())
+                .whenComplete((response, failure) -> bodies.bytes().give(heldBytes));
+    }
+
+    private CompletableFuture<? extends @Nullable BatchResult> judge(DecodedEvents events, boolean backfill) {
+        return events.validCount() == 0
+                ? CompletableFuture.<@Nullable BatchResult>completedFuture(null)
+                : backfill
+                        ? gateway.backfill(events.run(), events.validCount())
+                        : gateway.submit(events.run(), events.validCount());
+    }
+}

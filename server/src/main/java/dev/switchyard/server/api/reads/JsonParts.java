@@ -1,0 +1,115 @@
+package dev.switchyard.server.api.reads;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import dev.switchyard.core.rows.Row;
+import dev.switchyard.core.rows.RowFolder;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.http.Response;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/** Writes one JSON value in small steps, and hands it out in parts. */
+final class JsonParts {
+    private static final int PART_BYTES = 128 * 1024;
+
+    @FunctionalInterface
+    interface Step {
+        void write() throws IOException;
+    }
+
+    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream(512);
+    private final SerializerProvider serializers = Response.MAPPER.getSerializerProviderInstance();
+    private final JsonGenerator json;
+
+    JsonParts() {
+        try {
+            json = Response.MAPPER.createGenerator(buffer);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Source<Bytes> parts(Source<Step> steps) {
+        return () -> {
+            try {
+                for (Step step = steps.next(); step != null; step = steps.next()) {
+                    step.write();
+                    if (buffer.size() >= PART_BYTES) {
+                        return take();
+                    }
+                }
+                json.close();
+                return buffer.size() == 0 ? null : take();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+    }
+
+    private Bytes take() {
+        Bytes part = Bytes.of(buffer.toByteArray());
+        buffer.reset();
+        return part;
+    }
+
+    /** An object with a record's fields, and then those that the steps write. */
+    Source<Step> object(Object first, Source<Step> more) {
+        Step start = () -> {
+            json.writeStartObject();
+            for (Map.Entry<String, JsonNode> field :
+                    Response.MAPPER.valueToTree(first).properties()) {
+                json.writeFieldName(field.getKey());
+                field.getValue().serialize(json, serializers);
+            }
+        };
+        return between(start, more, json::writeEndObject);
+    }
+
+    Source<Step> array(String field, Source<Step> items) {
+        return between(() -> json.writeArrayFieldStart(field), items, json::writeEndArray);
+    }
+
+    /** @param blocks sorted, each series once */
+    Source<Step> rows(Source<Bytes> blocks, IntFunction<String> ownerOfBucket) {
+        RowsJson items = new RowsJson(json, ownerOfBucket);
+        Source<Step> steps = blocks.map(block -> () -> {
+            for (RowReader row = new RowReader(block); row.next(); ) {
+                items.add(row);
+            }
+        });
+        return steps.then(() -> Source.of(List.<Step>of(items::flush)));
+    }
+
+    /** As {@link #rows}, as one tenant's totals over a span. */
+    Source<Step> meterTotals(Source<Bytes> blocks) {
+        List<Row> folded = new ArrayList<>();
+        RowFolder folder = new RowFolder(folded::add);
+        Source<Step> steps = blocks.map(block -> () -> {
+            for (RowReader row = new RowReader(block); row.next(); ) {
+                folder.add(row);
+            }
+            writeTotals(folded);
+        });
+        return steps.then(() -> Source.of(List.<Step>of(folder::flush, () -> writeTotals(folded))));
+    }
+
+    private void writeTotals(List<Row> rows) throws IOException {
+        for (Row row : rows) {
+            serializers.defaultSerializeValue(MeterTotal.of(row), json);
+        }
+        rows.clear();
+    }
+
+    private static Source<Step> between(Step first, Source<Step> middle, Step last) {
+        return Source.<Step>of(List.of(first)).then(() -> middle).then(() -> Source.of(List.of(last)));
+    }
+}

@@ -1,0 +1,161 @@
+package dev.switchyard.server.api.reads;
+
+import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.spill.RowFiles;
+import dev.switchyard.core.spill.RowSorter;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.http.ReadLimiter;
+import dev.switchyard.server.http.Request;
+import dev.switchyard.server.http.Response;
+import dev.switchyard.server.http.Streamed;
+import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.server.ledger.RowSink;
+import dev.switchyard.server.ledger.WindowRead;
+import dev.switchyard.server.runtime.MemoryAccount;
+import dev.switchyard.server.runtime.Pools;
+import dev.switchyard.server.runtime.Readers;
+import dev.switchyard.transport.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Answers with any number of rows in bounded memory. It first takes them all from the ledger and sorts them, in files
+ * if they are many. Only then does the reply begin, at its reader's pace. So a slow reader holds nothing of the ledger,
+ * and a failover gives a clean 503 and no reply that breaks off.
+ */
+public final class RowReads implements AutoCloseable {
+    private static final ReadLimiter.Limits SMALL = new ReadLimiter.Limits(24, 16, 20_000, Duration.ofSeconds(10));
+    private static final ReadLimiter.Limits LARGE = new ReadLimiter.Limits(3, 2, 256, Duration.ofMinutes(2));
+    private static final Duration ROOM_PATIENCE = Duration.ofSeconds(2);
+
+    /** A reply's files count for so small a part of their size, which bounds the disk that replies take. */
+    private static final int FILE_BYTES_PER_BYTE = 128;
+
+    private static final int WINDOW_BYTES = 400;
+
+    /** What to read, and how to spell it. */
+    public interface Query {
+        Window first();
+
+        int count();
+
+        Selection rows();
+
+        /** Files a block of one of the windows under the groups that the reply needs. */
+        void sort(int window, Bytes block, RowSorter sorter);
+
+        /** The reply's body in parts, none of them empty. It may throw a {@link Problem} instead. */
+        Source<Bytes> render(List<WindowRead> windows, RowSorter sorted);
+
+        default String contentType() {
+            return Response.JSON;
+        }
+    }
+
+    private final LedgerClient ledger;
+    private final RowFiles files;
+    private final Readers renderers = Readers.start("http-render", Pools.THREADS);
+    private final ReadLimiter small;
+    private final ReadLimiter large;
+    private final ReadLimiter room;
+
+    public RowReads(LedgerClient ledger, RowFiles files, MemoryAccount account) {
+        this.ledger = ledger;
+        this.files = files;
+        small = new ReadLimiter(SMALL, reader -> refusal(account, reader, "reads waiting"), renderers.prompt());
+        large = new ReadLimiter(LARGE, reader -> refusal(account, reader, "large reads waiting"), renderers.prompt());
+        room = new ReadLimiter(
+                new ReadLimiter.Limits(account.limitBytes(), account.limitBytes() / 2, 64, ROOM_PATIENCE),
+                reader -> refusal(account, reader, "large replies that have not been read"),
+                renderers.prompt());
+        account.watch(room::taken);
+    }
+
+    private static Problem refusal(MemoryAccount account, String reader, String what) {
+        account.reachedLimit("Reads with the token '" + reader + "' get 429: there are too many " + what + ".");
+        return new Problem(429, "this node has too many " + what + "; ask again, or ask for less");
+    }
+
+    /** For other small answers too. */
+    public Readers renderers() {
+        return renderers;
+    }
+
+    /** The bytes of replies that wait for their readers. */
+    public ReadLimiter room() {
+        return room;
+    }
+
+    /** For a query that keeps no state. */
+    public CompletableFuture<Response> answer(Request request, Query query) {
+        return answer(request, () -> query);
+    }
+
+    /** One tenant's read is tried as a small one first, which waits for no large one. Each try gets a new query. */
+    public CompletableFuture<Response> answer(Request request, Supplier<Query> queries) {
+        String reader = request.grant().name();
+        Query query = queries.get();
+        if (query.rows().tenant() == null) {
+            return inLargeTurn(reader, query);
+        }
+        return small.run(reader, () -> read(reader, query, RowSink.PAGE_BYTES, renderers.prompt()))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof RowSink.TooLarge
+                        ? inLargeTurn(reader, queries.get())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Response> inLargeTurn(String reader, Query query) {
+        return large.run(reader, () -> read(reader, query, Long.MAX_VALUE, renderers.bulk()));
+    }
+
+    private CompletableFuture<Response> read(String reader, Query query, long limitBytes, Executor threads) {
+        RowSorter sorter = new RowSorter(files, limitBytes > RowSink.PAGE_BYTES);
+        return ledger.read(query.first(), query.count(), query.rows(), new Sink(query, sorter, limitBytes))
+                .thenComposeAsync(windows -> reply(reader, query, windows, sorter, threads), threads)
+                .whenComplete((response, failure) -> {
+                    if (response == null || response.rest() == null) {
+                        sorter.close();
+                    }
+                });
+    }
+
+    private CompletableFuture<Response> reply(
+            String reader, Query query, List<WindowRead> windows, RowSorter sorter, Executor threads) {
+        Source<Bytes> parts = query.render(windows, sorter);
+        Bytes first = Streamed.orEmpty(parts.next());
+        Bytes second = parts.next();
+        if (second == null) {
+            return CompletableFuture.completedFuture(Response.of(200, query.contentType(), first));
+        }
+        long heldBytes = 3L * first.length()
+                + (long) WINDOW_BYTES * windows.size()
+                + sorter.memoryBytes()
+                + sorter.fileBytes() / FILE_BYTES_PER_BYTE;
+        return room.take(reader, heldBytes).thenApply(release -> {
+            Streamed rest = new Streamed(Source.<Bytes>of(List.of(second)).then(() -> parts), threads, () -> {
+                sorter.close();
+                release.run();
+            });
+            return new Response(200, query.contentType(), first, Map.of(), rest);
+        });
+    }
+
+    @Override
+    public void close() {
+        renderers.close();
+    }
+
+    private record Sink(Query query, RowSorter sorter, long limitBytes) implements RowSink {
+        @Override
+        public void add(int window, Bytes block) {
+            query.sort(window, block, sorter);
+        }
+    }
+}
