@@ -56,6 +56,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.time.Clock;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -172,11 +173,11 @@ public final class Node implements AutoCloseable {
         addGauges(metrics, disk, memory, partitions);
         if (tls != null) {
             watcher.every(1000, tls::refresh);
-            metrics.gauge(
-                    "switchyard_certificate_expiry_timestamp_seconds",
-                    "When this node's TLS certificate ends.",
-                    () -> tls.expires().getEpochSecond());
         }
+        metrics.gauge(
+                "switchyard_certificate_expiry_timestamp_seconds",
+                "When this node's TLS certificate ends; without TLS, at the end of time.",
+                () -> (tls == null ? Instant.MAX : tls.expires()).getEpochSecond());
         Supplier<List<ReplicaStatus>> statuses =
                 () -> host.replicas().values().stream().map(Replica::status).toList();
         Ingest ingest = keep(new Ingest(

@@ -33,8 +33,10 @@ abstract class RoleCases {
         Caller.document()
                 .get("paths")
                 .forEachEntry((template, methods) -> methods.forEachEntry((method, operation) -> {
+                    // Only a sealed window has adjusted rows.
+                    Instant start = template.endsWith("/adjusted-rows") ? time.minusSeconds(600) : time;
                     String path = template.replace("{size}", "2s")
-                            .replace("{start}", time.toString())
+                            .replace("{start}", start.toString())
                             .replace("{tenant}", "acme");
                     String needed = operation.at("/security/0/token/0").asText("any");
                     roles.forEach((caller, has) -> {
