@@ -252,7 +252,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             forgetting.keepWithin(host.allowance.get(), open.count());
             holdings = forgetting.holdings();
         }
-        upkeep.startNext(forgetting.served());
+        upkeep.startNext(forgetting.served(), host.settings.logs());
     }
 
     /**

@@ -21,6 +21,8 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
     private static final int MERGED_ENTRIES = 1_500_000;
     /** Merging writes identities a second time, so a store with few files leaves them. */
     private static final int FEW_FILES = 96;
+    /** Segments that are not tiny are left until a node with a replica of every log would have this many. */
+    private static final int MANY_FILES_OF_ALL_LOGS = 6000;
 
     /** Bounds what look-ups cost a new leader until it has a {@link Screen}. */
     private static final int MOST_TABLES = 20;
@@ -33,13 +35,16 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
      *
      * @param served tells which volumes {@code lateness} no longer needs
      */
-    static @Nullable Rebuild next(Volumes volumes, long served) {
+    static @Nullable Rebuild next(Volumes volumes, long served, int logs) {
         List<Volume> closed = volumes.full().stream()
                 .filter(volume -> volume.last().generationEnd() != null)
                 .toList();
-        boolean manyFiles = volumes.segments().count() > FEW_FILES;
+        long files = volumes.segments().count();
         for (Volume volume : closed) {
-            Rebuild merge = manyFiles ? merging(volume, served) : null;
+            boolean worthMore =
+                    files > MANY_FILES_OF_ALL_LOGS / logs && volume.last().isExpiredAt(served);
+            long small = worthMore ? SMALL_SEGMENT_ENTRIES : TINY_SEGMENT_ENTRIES;
+            Rebuild merge = files > FEW_FILES ? merging(volume, small) : null;
             if (merge != null) {
                 return merge;
             }
@@ -83,10 +88,9 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
         return volumes.stream().mapToLong(Volume::entries).sum();
     }
 
-    /** Null unless it would leave far fewer files. Only what outlives {@code lateness}, or is tiny, is worth writing again. */
-    private static @Nullable Rebuild merging(Volume volume, long served) {
+    /** Null unless it would leave far fewer files. */
+    private static @Nullable Rebuild merging(Volume volume, long small) {
         List<Segment> segments = volume.segments();
-        long small = volume.last().isExpiredAt(served) ? SMALL_SEGMENT_ENTRIES : TINY_SEGMENT_ENTRIES;
         if (segments.size() < LEAST_MERGED || volume.entries() / segments.size() >= small) {
             return null;
         }

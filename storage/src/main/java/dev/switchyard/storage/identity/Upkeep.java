@@ -94,13 +94,13 @@ final class Upkeep {
         due = !failing;
     }
 
-    void startNext(long served) {
+    void startNext(long served, int logs) {
         if (running != null) {
             return;
         }
         if (due) {
             due = false;
-            startOnVolumes(served);
+            startOnVolumes(Rebuild.next(volumes, served, logs));
         }
         Screening.Plan plan = running == null ? screening.plan(() -> closed) : null;
         if (plan != null) {
@@ -117,8 +117,7 @@ final class Upkeep {
         return new Result(() -> retire.accept(volumes.replace(old, rebuilt)), rebuilt::close);
     }
 
-    private void startOnVolumes(long served) {
-        Rebuild rebuild = Rebuild.next(volumes, served);
+    private void startOnVolumes(@Nullable Rebuild rebuild) {
         // A volume is stored first, which frees its stamps, unless it is about to be replaced.
         Volume unstored = volumes.full().stream()
                 .filter(volume -> volume.file() == null
