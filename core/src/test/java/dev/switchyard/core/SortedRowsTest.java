@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.ledger.Total;
 import dev.switchyard.core.ledger.Totals;
 import dev.switchyard.core.rows.Row;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.SortedRows;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
@@ -24,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SortedRowsTest {
-    private static final List<String> PIECES = List.of("\0", "\1", "a", "b", "tenant-", "é", "😀");
+    private static final List<String> PIECES = List.of("\0", "\1", "a", "b", "tenant-", "é", "😀", "long".repeat(31));
     private static final Comparator<String> BY_BYTES =
             Comparator.comparing(name -> name.getBytes(UTF_8), Arrays::compareUnsigned);
 
@@ -51,6 +53,15 @@ class SortedRowsTest {
         }
         assertThat(new Totals(blocks.stream().map(Encoder::bytes).toList(), Epoch.first("v1")))
                 .containsExactlyElementsOf(expected);
+
+        SortedRows sorted = new SortedRows(blocks.stream().map(Encoder::bytes).toList());
+        for (int i = 1; i < count; i++) {
+            RowReader before = sorted.moveTo(i - 1, sorted.reader());
+            RowReader row = sorted.moveTo(i, sorted.reader());
+            assertThat(RowReader.compare(before, row)).isNegative();
+            assertThat(RowReader.compare(row, before)).isPositive();
+            assertThat(RowReader.compare(row, sorted.moveTo(i, before))).isZero();
+        }
     }
 
     private static String name(Random random) {

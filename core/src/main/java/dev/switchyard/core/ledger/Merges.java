@@ -30,6 +30,10 @@ final class Merges {
             this.table = table;
             this.inputs = inputs;
         }
+
+        boolean isOfNewest() {
+            return inputs.stream().allMatch(run -> run.heapRowBytes() > 0);
+        }
     }
 
     private final RowFiles files;
@@ -91,9 +95,10 @@ final class Merges {
 
     private void start(Merge merge) {
         running.add(merge);
+        boolean addsUp = merge.table.shrinks || !merge.isOfNewest();
         background.accept(() -> {
             try {
-                merge.output = new RunSet(merge.inputs, List.of()).writeTo(files);
+                merge.output = new RunSet(merge.inputs, List.of()).writeTo(files, addsUp);
             } catch (RuntimeException e) {
                 merge.failure = e;
             }
@@ -109,6 +114,11 @@ final class Merges {
         if (output != null && merge.abandoned) {
             output.delete();
         } else if (output != null) {
+            long inputBytes = merge.inputs.stream().mapToLong(Run::bytes).sum();
+            // Where older rows shrink a lot, the newest get another try.
+            merge.table.shrinks = merge.isOfNewest()
+                    ? output.bytes() < inputBytes / 3 * 2
+                    : merge.table.shrinks || output.bytes() < inputBytes / 8;
             merge.table.replace(merge.inputs, List.of(output));
             merge.inputs.forEach(Run::delete);
         }

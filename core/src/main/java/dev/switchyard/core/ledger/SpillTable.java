@@ -21,6 +21,9 @@ final class SpillTable {
 
     final boolean shadow;
 
+    /** Whether adding up its newest rows has been worth it. With many series, few of them repeat so soon. */
+    boolean shrinks = true;
+
     private final RowSpace space;
     private final long number;
     /** Only ever appended to, so what {@link #rows} gave out stays as it was. */
@@ -117,7 +120,7 @@ final class SpillTable {
                 .filter(run -> run.heapRowBytes() > 0 && !except.contains(run))
                 .toList();
         if (loose.size() > 0 || !onHeap.isEmpty()) {
-            Run spilled = new RunSet(onHeap, List.of(loose.bytes())).writeTo(space.files());
+            Run spilled = new RunSet(onHeap, List.of(loose.bytes())).writeTo(space.files(), shrinks);
             loose = new Encoder(0);
             replace(onHeap, List.of(spilled));
         }

@@ -4,6 +4,7 @@ import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
@@ -57,6 +58,22 @@ final class RowArena {
         copy.end = end;
         copy.overflow.putAll(overflow);
         return copy;
+    }
+
+    void clear() {
+        Arrays.fill(rows, 0, end, (byte) 0);
+        end = 0;
+        overflow.clear();
+    }
+
+    /** @param scratch is overwritten */
+    void write(int row, RowState scratch, Encoder out) {
+        out.putRaw(rows, row + SERIES, seriesLength(row));
+        if (flags(row) == 0 && count(row) != 0) {
+            out.putVarint(count(row)).putByte(rows[row + SCALE]).putSigned(unscaled(row));
+        } else {
+            read(row, scratch).write(out);
+        }
     }
 
     /** An empty row, with room for this state. */

@@ -12,16 +12,23 @@ import java.util.Arrays;
 
 /** Steps through a block of rows. Each is a tenant, a {@link RowKey} and a {@link RowState}. */
 public final class RowReader {
+    private static final int READ = -1;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+
     private final Decoder in;
+    private final int blockEnd;
     private final RowState state = new RowState();
     private int start;
     private int tenantOffset;
     private int tenantLength;
     private int meterOffset;
     private int meterLength;
+    /** Where the state begins, if it is still to be read. Most who step through rows only move them. */
+    private int unreadStateAt = READ;
 
     public RowReader(Bytes block) {
         in = new Decoder(block);
+        blockEnd = block.end();
     }
 
     /** Appends a plain row to a block. An absent sum says that none of the additions had an amount. */
@@ -46,12 +53,50 @@ public final class RowReader {
             return false;
         }
         start = in.position();
+        if (!passUsualRow()) {
+            readAnyRow();
+        }
+        return true;
+    }
+
+    /** One with short names, a small count and a narrow amount, which is not at the very end of its block. */
+    private boolean passUsualRow() {
+        byte[] bytes = in.array();
+        int tenant = bytes[start];
+        int keyAt = start + 1 + tenant;
+        if (tenant < 0 || keyAt >= blockEnd) {
+            return false;
+        }
+        int key = bytes[keyAt];
+        int stateAt = keyAt + 1 + key;
+        if (key < 0 || stateAt > blockEnd - Long.BYTES) {
+            return false;
+        }
+        // Three varints: the count, the scale and the digits.
+        long word = Decoder.fixedAt(bytes, stateAt);
+        long ends = ~word & HIGH_BITS;
+        int scaleShift = Long.numberOfTrailingZeros(ends) + 1;
+        ends &= ends - 1;
+        ends &= ends - 1;
+        if (ends == 0 || (word >>> scaleShift & 0xFF) > Amount.MAX_NARROW_SCALE) {
+            return false;
+        }
+        tenantOffset = start + 1;
+        tenantLength = tenant;
+        meterOffset = keyAt + 1;
+        meterLength = key;
+        unreadStateAt = stateAt;
+        in.moveTo(stateAt + Long.numberOfTrailingZeros(ends) / Byte.SIZE + 1);
+        return true;
+    }
+
+    private void readAnyRow() {
         tenantLength = in.getInt();
         tenantOffset = in.skip(tenantLength);
         meterLength = in.getInt();
         meterOffset = in.skip(meterLength);
         state.read(in);
-        return true;
+        unreadStateAt = READ;
     }
 
     /** Reads the row that starts there in the block's array. */
@@ -59,6 +104,11 @@ public final class RowReader {
         in.moveTo(offset);
         next();
         return this;
+    }
+
+    /** The same for two rows only if they merge. */
+    public Bytes seriesBytes() {
+        return new Bytes(array(), start, seriesLength());
     }
 
     public Bytes tenantBytes() {
@@ -83,7 +133,7 @@ public final class RowReader {
 
     /** Whether it is shown as a count and a sum, and nothing more. */
     public boolean isPlain() {
-        return RowKey.isMeterAlone(array(), meterOffset, meterLength) && !state.isDeclared();
+        return RowKey.isMeterAlone(array(), meterOffset, meterLength) && (unreadStateAt != READ || !state.isDeclared());
     }
 
     /** Whether readers see it as one row with another stored row: a member of the same distinct meter. */
@@ -97,15 +147,31 @@ public final class RowReader {
 
     /** The order of {@link SortedRows}. It is 0 for two rows that merge. */
     public static int compare(RowReader one, RowReader other) {
-        int byTenant = compare(one.tenantBytes(), other.tenantBytes());
-        return byTenant != 0 ? byTenant : compare(one.keyBytes(), other.keyBytes());
+        int byTenant =
+                one.compare(one.tenantOffset, one.tenantLength, other.array(), other.tenantOffset, other.tenantLength);
+        return byTenant != 0
+                ? byTenant
+                : one.compare(one.meterOffset, one.meterLength, other.array(), other.meterOffset, other.meterLength);
     }
 
-    private static int compare(Bytes one, Bytes other) {
-        int at = mismatch(one, other);
-        return at < 0 || at == one.length() || at == other.length()
-                ? one.length() - other.length()
-                : RowKey.rank(one.array()[one.offset() + at]) - RowKey.rank(other.array()[other.offset() + at]);
+    /** Names are short, and for those this is quicker than the library's call. */
+    private int compare(int offset, int length, byte[] other, int otherOffset, int otherLength) {
+        byte[] own = array();
+        int shared = Math.min(length, otherLength);
+        int at = 0;
+        while (at < shared && offset + at <= own.length - Long.BYTES && otherOffset + at <= other.length - Long.BYTES) {
+            long differing = Decoder.fixedAt(own, offset + at) ^ Decoder.fixedAt(other, otherOffset + at);
+            at += Long.numberOfTrailingZeros(differing) / Byte.SIZE;
+            if (differing != 0) {
+                break;
+            }
+        }
+        while (at < shared && own[offset + at] == other[otherOffset + at]) {
+            at++;
+        }
+        return at >= shared
+                ? length - otherLength
+                : RowKey.rank(own[offset + at]) - RowKey.rank(other[otherOffset + at]);
     }
 
     private static int mismatch(Bytes one, Bytes other) {
@@ -151,20 +217,25 @@ public final class RowReader {
 
     /** Changes with the next row. */
     public RowState state() {
+        if (unreadStateAt != READ) {
+            in.moveTo(unreadStateAt);
+            state.read(in);
+            unreadStateAt = READ;
+        }
         return state;
     }
 
     public long count() {
-        return state.count();
+        return unreadStateAt != READ && array()[unreadStateAt] >= 0 ? array()[unreadStateAt] : state().count();
     }
 
     public long withoutValue() {
-        return state.withoutValue();
+        return state().withoutValue();
     }
 
     /** See {@link RowState#amount}. */
     public Amount sum() {
-        return state.amount();
+        return state().amount();
     }
 
     public void copyTo(Encoder out) {

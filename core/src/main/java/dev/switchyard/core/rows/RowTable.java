@@ -22,6 +22,9 @@ public final class RowTable {
 
     private static final Hasher64 HASH = Hashing.komihash5_0(0x726F7773);
     private static final int PREFETCH = 64;
+    /** A table with no more stays in the processor's cache. */
+    private static final int CACHED_SLOTS = 16 * 1024;
+
     /** About how much smaller a row is in a block. */
     private static final int SAVED_BYTES = 12;
 
@@ -81,6 +84,27 @@ public final class RowTable {
 
     /** Adds every row of a block that {@link #write} made. */
     public void addAll(Bytes block) {
+        if (slots.length > CACHED_SLOTS || block.length() > CACHED_SLOTS * Long.BYTES) {
+            addWithPrefetch(block);
+            return;
+        }
+        for (RowReader row = new RowReader(block); row.next(); ) {
+            add(row);
+        }
+    }
+
+    /** Removes every row, and keeps the memory. */
+    public void clear() {
+        if (size > 0) {
+            Arrays.fill(slots, 0);
+        }
+        rows.clear();
+        size = 0;
+        firstInBucket = new int[0];
+        indexedEnd = 0;
+    }
+
+    private void addWithPrefetch(Bytes block) {
         RowReader ahead = new RowReader(block);
         RowReader row = new RowReader(block);
         int[] hashes = new int[PREFETCH];
@@ -233,7 +257,11 @@ public final class RowTable {
     public Bytes encode() {
         Encoder out = new Encoder(rows.end() - size * SAVED_BYTES);
         RowState state = new RowState();
-        forEach(row -> rows.read(row, state).write(out.putRaw(seriesBytes(row))));
+        for (int row = 0; row < rows.end(); row = rows.after(row)) {
+            if (!rows.hasMoved(row)) {
+                rows.write(row, state, out);
+            }
+        }
         return out.bytes();
     }
 

@@ -9,14 +9,25 @@ import java.util.List;
 /** Adds up several sources of pages, a bucket at a time, in a table small enough to stay in the processor's cache. */
 public final class PageMerge {
     private final List<PageCursor> cursors;
+    private final boolean addsUp;
+    private final RowTable sums = new RowTable();
 
-    private PageMerge(List<Source<Page>> sources) {
+    private PageMerge(List<Source<Page>> sources, boolean addsUp) {
+        this.addsUp = addsUp;
         cursors = sources.stream().map(PageCursor::new).toList();
     }
 
     /** The result has each series once. */
     public static Source<Page> of(List<Source<Page>> sources) {
-        PageMerge merge = new PageMerge(sources);
+        return merged(new PageMerge(sources, true));
+    }
+
+    /** Only joins a bucket's pages, as long as they fit one. */
+    static Source<Page> joined(List<Source<Page>> sources) {
+        return merged(new PageMerge(sources, false));
+    }
+
+    private static Source<Page> merged(PageMerge merge) {
         Source<Source<Page>> buckets = () -> {
             int bucket = merge.leastBucket();
             return bucket == PageCursor.END ? null : merge.pagesOf(bucket);
@@ -33,15 +44,25 @@ public final class PageMerge {
     }
 
     private Source<Page> pagesOf(int bucket) {
-        RowTable sums = new RowTable();
+        List<Bytes> unsorted = new ArrayList<>(cursors.size());
+        int bytes = 0;
         List<Source<Bytes>> sorted = new ArrayList<>();
         for (PageCursor cursor : cursors) {
             if (cursor.isSortedIn(bucket)) {
                 sorted.add(cursor.sorted(bucket));
             } else if (cursor.bucket() == bucket) {
-                sums.addAll(cursor.take(bucket));
+                Bytes rows = cursor.take(bucket);
+                unsorted.add(rows);
+                bytes += rows.length();
             }
         }
+        if (!addsUp && sorted.isEmpty() && bytes <= Page.BYTES) {
+            Encoder out = new Encoder(bytes);
+            unsorted.forEach(out::putRaw);
+            return Source.of(List.of(new Page(bucket, out.bytes(), false)));
+        }
+        sums.clear();
+        unsorted.forEach(sums::addAll);
         if (sorted.isEmpty()) {
             return Source.of(Page.of(bucket, sums.encode()));
         }
@@ -51,7 +72,7 @@ public final class PageMerge {
         return (sorted.size() == 1 ? sorted.get(0) : interleave(sorted)).map(rows -> new Page(bucket, rows, true));
     }
 
-    private static Source<Bytes> interleave(List<Source<Bytes>> sorted) {
+    private Source<Bytes> interleave(List<Source<Bytes>> sorted) {
         SortedMerge merge = new SortedMerge(sorted);
         return () -> {
             if (!merge.hasMore()) {
@@ -61,7 +82,7 @@ public final class PageMerge {
             if (!merge.copyPage(source -> out)) {
                 return out.bytes();
             }
-            RowTable sums = new RowTable();
+            sums.clear();
             sums.addAll(out.bytes());
             return inOrder(sums.encode());
         };

@@ -4,9 +4,11 @@ import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Adds up and sorts any number of rows in a few megabytes. Each row is in a numbered group, which stands for its bucket. */
@@ -18,6 +20,7 @@ public final class RowSorter implements AutoCloseable {
     private final RowFiles files;
     private final boolean spills;
     private final Map<Integer, Encoder> buffered = new TreeMap<>();
+    private final Set<Integer> summed = new HashSet<>();
     private final List<Run> runs = new ArrayList<>();
     private long bufferedBytes;
     private int mergedRuns;
@@ -33,6 +36,12 @@ public final class RowSorter implements AutoCloseable {
     }
 
     public void add(int group, Bytes block) {
+        summed.add(group);
+        addUnique(group, block);
+    }
+
+    /** Quicker, for a group that gets each series only once. */
+    public void addUnique(int group, Bytes block) {
         Page.cut(block, BUFFER_BYTES / 2).forEach(piece -> {
             buffered.computeIfAbsent(group, first -> new Encoder(0)).putRaw(piece);
             bufferedBytes += GROUP_BYTES + piece.length();
@@ -65,6 +74,9 @@ public final class RowSorter implements AutoCloseable {
             Bytes rows = Objects.requireNonNull(buffered.get(group)).bytes();
             if (Page.isSorted(rows)) { // As a large bucket's come.
                 return Page.cut(rows, Page.BYTES).map(piece -> new Page(group, piece, true));
+            }
+            if (!summed.contains(group)) {
+                return Source.of(Page.sorted(group, rows));
             }
             RowTable sums = new RowTable();
             sums.addAll(rows);

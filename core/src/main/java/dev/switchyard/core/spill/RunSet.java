@@ -85,8 +85,12 @@ public record RunSet(List<Run> runs, List<Bytes> loose) implements Rows {
         return counts;
     }
 
-    /** Adds it all up into one file. */
-    public Run writeTo(RowFiles files) {
-        return RunWriter.toFile(files).addAll(pages(BucketSet.ALL)).finish(countsByBucket());
+    /** @param addsUp false to leave a series' rows apart where that is quicker */
+    public Run writeTo(RowFiles files, boolean addsUp) {
+        Source<Page> pages = addsUp
+                ? pages(BucketSet.ALL)
+                : PageMerge.joined(
+                        grouped().stream().map(run -> run.pages(BucketSet.ALL)).toList());
+        return RunWriter.toFile(files).addAll(pages).finish(countsByBucket());
     }
 }

@@ -3,44 +3,45 @@ package dev.switchyard.core.spill;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.IntFunction;
 
-/** Interleaves sources of sorted rows, about a page at a time. No source repeats a series. */
+/** Interleaves sources of sorted rows, about a page at a time. A tournament takes a third of a heap's comparisons. */
 final class SortedMerge {
-    private static final class Cursor {
-        final int number;
-        final Source<Bytes> blocks;
-        RowReader row = new RowReader(Bytes.EMPTY);
+    private final List<Source<Bytes>> sources;
+    private final RowReader[] rows;
+    private final boolean[] ended;
+    /** The source that lost each match. The matches of source i begin at (i + sources) / 2, and the final is 1. */
+    private final int[] losers;
 
-        Cursor(int number, Source<Bytes> blocks) {
-            this.number = number;
-            this.blocks = blocks;
-        }
+    private int least;
 
-        boolean advance() {
-            while (!row.next()) {
-                Bytes block = blocks.next();
-                if (block == null) {
-                    return false;
-                }
-                row = new RowReader(block);
-            }
-            return true;
+    /** @param sources at least one */
+    SortedMerge(List<Source<Bytes>> sources) {
+        this.sources = sources;
+        rows = new RowReader[sources.size()];
+        ended = new boolean[rows.length];
+        losers = new int[rows.length];
+        for (int source = 0; source < rows.length; source++) {
+            rows[source] = new RowReader(Bytes.EMPTY);
+            advance(source);
         }
+        least = winnerOf(1);
     }
 
-    private final PriorityQueue<Cursor> cursors = new PriorityQueue<>((a, b) -> RowReader.compare(a.row, b.row));
+    private int winnerOf(int match) {
+        return match >= rows.length ? match - rows.length : play(match, winnerOf(2 * match), winnerOf(2 * match + 1));
+    }
 
-    SortedMerge(List<Source<Bytes>> sources) {
-        for (int number = 0; number < sources.size(); number++) {
-            advance(new Cursor(number, sources.get(number)));
-        }
+    private int play(int match, int one, int other) {
+        boolean wins = ended[other] || (!ended[one] && RowReader.compare(rows[one], rows[other]) <= 0);
+        losers[match] = wins ? other : one;
+        return wins ? one : other;
     }
 
     boolean hasMore() {
-        return !cursors.isEmpty();
+        return !ended[least];
     }
 
     /**
@@ -52,21 +53,29 @@ final class SortedMerge {
         boolean repeats = false;
         boolean tied = false;
         for (int bytes = 0; hasMore() && (tied || bytes < Page.BYTES); ) {
-            Cursor least = cursors.remove();
-            Encoder out = targets.apply(least.number);
-            bytes -= out.size();
-            least.row.copyTo(out);
-            bytes += out.size();
-            tied = hasMore() && RowReader.compare(least.row, cursors.element().row) == 0;
-            repeats |= tied;
+            RowReader row = rows[least];
+            Bytes series = row.seriesBytes();
+            row.copyTo(targets.apply(least));
+            bytes += row.end() - series.offset();
             advance(least);
+            for (int match = (least + rows.length) / 2; match > 0; match /= 2) {
+                least = play(match, least, losers[match]);
+            }
+            tied = hasMore() && isSame(series, rows[least].seriesBytes());
+            repeats |= tied;
         }
         return repeats;
     }
 
-    private void advance(Cursor cursor) {
-        if (cursor.advance()) {
-            cursors.add(cursor);
+    private static boolean isSame(Bytes one, Bytes other) {
+        return Arrays.equals(one.array(), one.offset(), one.end(), other.array(), other.offset(), other.end());
+    }
+
+    private void advance(int source) {
+        while (!ended[source] && !rows[source].next()) {
+            Bytes block = sources.get(source).next();
+            ended[source] = block == null;
+            rows[source] = new RowReader(block == null ? Bytes.EMPTY : block);
         }
     }
 }
