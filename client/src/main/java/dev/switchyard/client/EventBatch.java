@@ -5,8 +5,6 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
-import dev.switchyard.protocol.Json;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.HashMap;
@@ -18,31 +16,41 @@ import org.jspecify.annotations.Nullable;
  * reason. One thread at a time may use a batch, and may {@link #clear} it as soon as {@code send} has returned.
  */
 public final class EventBatch {
+    private static final EventData NO_DATA = new EventData();
+
     private final Encoder events = new Encoder(256);
     private final Amount amount = new Amount();
     private final Map<Integer, String> problems = new HashMap<>();
+    private final EventData ownData = new EventData();
+    private byte[] name = new byte[64];
     private int size;
 
     public EventBatch add(UsageEvent event) {
-        try {
-            Instant time = event.time();
-            if (time == null) {
-                return refuse("the time is missing");
-            }
-            long timeNanos = EventFormat.nanos(time.getEpochSecond(), time.getNano());
-            EventFormat.write(
-                    events,
-                    timeNanos,
-                    Names.encode("tenant", event.tenant()),
-                    Names.encode("meter", event.meter()),
-                    Names.encode("source", event.source()),
-                    Names.encode("id", event.id()),
-                    amountOf(event.value()),
-                    EventFormat.isClamped(timeNanos) ? restWith(time, event.data()) : restOf(event.data()));
-        } catch (IllegalArgumentException e) {
-            return refuse(String.valueOf(e.getMessage()));
+        Instant time = event.time();
+        if (time == null) {
+            return refuse("the time is missing");
         }
-        size++;
+        long timeNanos = EventFormat.nanos(time.getEpochSecond(), time.getNano());
+        Map<String, ?> members = event.data();
+        int start = events.size();
+        try {
+            events.putFixed(timeNanos);
+            putName("tenant", event.tenant());
+            putName("meter", event.meter());
+            putName("source", event.source());
+            putId(event.id());
+            amountOf(event.value()).write(events);
+            ownData.clear()
+                    .putAll(members == null ? Map.of() : members)
+                    .writeTo(events, EventFormat.isClamped(timeNanos) ? time.toString() : null);
+            size++;
+            start = events.size();
+        } catch (IllegalArgumentException e) {
+            refuse(String.valueOf(e.getMessage()));
+        } finally {
+            // The caller's map may throw anything, and half an event would garble all that follow.
+            events.truncate(start);
+        }
         return this;
     }
 
@@ -53,15 +61,74 @@ public final class EventBatch {
      * @param scale the value is {@code unscaled} divided by 10 to this power, which is 0 to 18
      */
     public EventBatch add(Series series, long uuidHigh, long uuidLow, long timeNanos, long unscaled, int scale) {
-        if (scale < 0 || scale > Amount.MAX_NARROW_SCALE) {
-            return refuse("the scale is " + scale + "; it must be 0 to " + Amount.MAX_NARROW_SCALE);
-        }
-        events.putFixed(timeNanos).putRaw(series.encoded, 0, series.encoded.length);
+        return add(series, uuidHigh, uuidLow, timeNanos, unscaled, scale, NO_DATA);
+    }
+
+    /** The same, with {@code data}. */
+    public EventBatch add(
+            Series series, long uuidHigh, long uuidLow, long timeNanos, long unscaled, int scale, EventData data) {
+        int start = begin(series, timeNanos);
         EventFormat.writeId(events, uuidHigh, uuidLow);
-        amount.set(unscaled, scale).write(events);
-        events.putBytes(Bytes.EMPTY);
+        return end(start, unscaled, scale, data);
+    }
+
+    /** The same, with any id. No object is made for one in ASCII. */
+    public EventBatch add(Series series, CharSequence id, long timeNanos, long unscaled, int scale, EventData data) {
+        int start = begin(series, timeNanos);
+        try {
+            putId(id);
+        } catch (IllegalArgumentException e) {
+            return takeBack(start, e);
+        }
+        return end(start, unscaled, scale, data);
+    }
+
+    private int begin(Series series, long timeNanos) {
+        byte[] names = series.encoded;
+        int start = events.size();
+        events.putFixed(timeNanos).putRaw(names, 0, names.length);
+        return start;
+    }
+
+    private EventBatch end(int start, long unscaled, int scale, EventData data) {
+        try {
+            if (scale < 0 || scale > Amount.MAX_NARROW_SCALE) {
+                throw new IllegalArgumentException(
+                        "the scale is " + scale + "; it must be 0 to " + Amount.MAX_NARROW_SCALE);
+            }
+            amount.set(unscaled, scale).write(events);
+            (data == null ? NO_DATA : data).writeTo(events, null);
+        } catch (IllegalArgumentException e) {
+            return takeBack(start, e);
+        }
         size++;
         return this;
+    }
+
+    private EventBatch takeBack(int start, IllegalArgumentException mistake) {
+        events.truncate(start);
+        return refuse(String.valueOf(mistake.getMessage()));
+    }
+
+    private void putName(String what, @Nullable CharSequence text) {
+        int length = spell(what, text);
+        events.putBytes(name, 0, length);
+    }
+
+    private void putId(@Nullable CharSequence id) {
+        int length = spell("id", id);
+        EventFormat.writeId(events, name, 0, length);
+    }
+
+    /** Leaves the text in {@link #name}, and returns its length there. */
+    private int spell(String what, @Nullable CharSequence text) {
+        if (text != null && Names.copyIfAscii(text, name)) {
+            return text.length();
+        }
+        Bytes bytes = Names.encode(what, text == null ? null : text.toString());
+        name = bytes.length() > name.length ? new byte[EventFormat.MAX_NAME_BYTES] : name;
+        System.arraycopy(bytes.array(), 0, name, 0, bytes.length());
+        return bytes.length();
     }
 
     /** Adds a run of events in {@link EventFormat}. Throws {@link MalformedException}, adding none, if it is not one. */
@@ -114,34 +181,5 @@ public final class EventBatch {
                     "the value has more than " + Amount.MAX_DIGITS + " digits on one side of the point");
         }
         return amount;
-    }
-
-    private static Bytes restOf(@Nullable Map<String, ?> data) {
-        if (data == null || data.isEmpty()) {
-            return Bytes.EMPTY;
-        }
-        if (data.keySet().stream().anyMatch("value"::equals)) {
-            throw new IllegalArgumentException("data has a member named value; give it as the event's value instead");
-        }
-        return encodeRest(Map.of("data", data));
-    }
-
-    private static Bytes restWith(Instant trueTime, @Nullable Map<String, ?> data) {
-        String time = trueTime.toString();
-        return encodeRest(data == null || data.isEmpty() ? Map.of("time", time) : Map.of("time", time, "data", data));
-    }
-
-    private static Bytes encodeRest(Map<String, ?> members) {
-        Bytes rest;
-        try {
-            rest = Json.encode(members);
-        } catch (UncheckedIOException e) {
-            throw new IllegalArgumentException("data cannot be written as JSON: " + e.getMessage(), e);
-        }
-        if (rest.length() > EventFormat.MAX_REST_BYTES) {
-            throw new IllegalArgumentException(
-                    "data has " + rest.length() + " bytes as JSON; the limit is " + EventFormat.MAX_REST_BYTES);
-        }
-        return rest;
     }
 }

@@ -10,6 +10,21 @@ import org.jspecify.annotations.Nullable;
 final class Names {
     private Names() {}
 
+    /** False also if it is empty or does not fit. */
+    static boolean copyIfAscii(CharSequence name, byte[] into) {
+        int length = name.length();
+        if (length == 0 || length > into.length) {
+            return false;
+        }
+        int all = 0;
+        for (int i = 0; i < length; i++) {
+            char letter = name.charAt(i);
+            into[i] = (byte) letter;
+            all |= letter;
+        }
+        return all < 0x80;
+    }
+
     /** Throws {@link IllegalArgumentException} with a message for the user. */
     static Bytes encode(String what, @Nullable String name) {
         if (name == null || name.isEmpty()) {
