@@ -1,5 +1,8 @@
 package dev.switchyard.raft;
 
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.util.Comparator;
@@ -31,7 +34,7 @@ final class Appender extends LogAppenderBase {
     private final HostContext host;
     private final FollowerInfo follower;
     private final ReplicaId followerId;
-    private final RaftRpcRequestProto header;
+    
     private final long term;
     private volatile boolean running;
 
@@ -49,12 +52,6 @@ final class Appender extends LogAppenderBase {
         host = engine.replica().host();
         followerId = ReplicaId.of(follower.getId());
         term = division.getInfo().getCurrentTerm();
-        header = RaftRpcRequestProto.newBuilder()
-                .setRequestorId(division.getId().toByteString())
-                .setReplyId(follower.getId().toByteString())
-                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
-                        division.getMemberId().getGroupId()))
-                .build();
     }
 
     @Override
@@ -83,22 +80,20 @@ final class Appender extends LogAppenderBase {
         return followerId;
     }
 
-    RaftRpcRequestProto header() {
-        return header;
-    }
-
     boolean isAnswering() {
         return follower.getLastRpcResponseTime().elapsedTimeMs() < RatisSettings.QUORUM_SILENCE_MS;
     }
 
-    /** Sends a heartbeat now. Any answer but a higher term means that the follower has promised no later leader anything. */
-    synchronized CompletableFuture<Boolean> isFollowedIn(long leaderTerm) {
+    /** Asks now. A follower without a higher term has promised no later leader anything. */
+    CompletableFuture<Boolean> isFollowedIn(long leaderTerm) {
         if (!isRunning() || term != leaderTerm) {
             return CompletableFuture.completedFuture(false);
         }
-        return heartbeat()
-                .handle((reply, failure) -> reply instanceof AppendEntriesReplyProto answer
-                        && answer.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER);
+        Encoder question = new Encoder(48).putSigned(engine.replica().group().value());
+        question.putString(followerId.node()).putVarint(followerId.since());
+        return host.peers()
+                .call(followerId.node(), Peers.TERM, Peers.PROMPT, question.bytes())
+                .handle((reply, failure) -> failure == null && new Decoder(reply).getVarint() <= term);
     }
 
     synchronized void tick() {
@@ -122,14 +117,14 @@ final class Appender extends LogAppenderBase {
         heartbeat();
     }
 
-    private CompletableFuture<?> heartbeat() {
+    private void heartbeat() {
         if (!sendingEntries && !isInLog(follower.getNextIndex())) {
             // The follower holds our snapshot only if it has the entry that the snapshot ends with.
             follower.setNextIndex(engine.snapshots().last().index() + 1);
             probing = true;
         }
         openHeartbeats++;
-        return send(follower.getNextIndex(), List.of());
+        send(follower.getNextIndex(), List.of());
     }
 
     @Override
@@ -174,23 +169,17 @@ final class Appender extends LogAppenderBase {
             onFailure(hasEntries);
             return CompletableFuture.completedFuture(null);
         }
-        var request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(header)
-                .setLeaderTerm(term)
-                .setLeaderCommit(commit)
-                .addAllCommitInfos(engine.laggards().toTell())
-                .setInitializing(getLeaderState().isFollowerBootstrapping(follower));
-        if (previous != null) {
-            request.setPreviousLog(previous.toTermIndex().toProto());
-        }
+        RatisReplica self = engine.replica();
+        boolean newcomer = getLeaderState().isFollowerBootstrapping(follower);
+        var request = new AppendRequest(self.group(), self.id(), followerId, term, commit, previous, newcomer, engine.hasLaggards(), entries);
         lastSentNs = System.nanoTime();
         return host.peers()
                 .call(
                         followerId.node(),
                         Peers.APPEND,
                         hasEntries ? Peers.PATIENT : Peers.PROMPT,
-                        Wire.encodeAppend(request.build(), entries))
-                .thenApply(reply -> Wire.decode(AppendEntriesReplyProto.parser(), reply))
+                        request.encode())
+                .thenApply(AppendReply::decode)
                 .whenComplete((reply, failure) -> {
                     if (failure == null) {
                         onReply(next, entries.size(), reply);
@@ -213,22 +202,22 @@ final class Appender extends LogAppenderBase {
         }
     }
 
-    private synchronized void onReply(long first, int count, AppendEntriesReplyProto reply) {
+    private synchronized void onReply(long first, int count, AppendReply reply) {
         settle(count > 0);
         if (!isRunning()) {
             return;
         }
-        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+        if (reply.result() == AppendResult.NOT_LEADER) {
             // On another thread, since it takes Ratis's lock, whose holders call into this class.
-            host.workers().execute(() -> onFollowerTerm(reply.getTerm()));
+            host.workers().execute(() -> onFollowerTerm(reply.term()));
             return;
         }
         follower.updateLastRpcResponseTime();
         if (sendingEntries || first != follower.getNextIndex()) {
             return; // A heartbeat that entries have overtaken.
         }
-        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-            onMatch(first, count, reply.getFollowerCommit());
+        if (reply.result() == AppendResult.SUCCESS) {
+            onMatch(first, count, reply.commit());
         } else {
             onMismatch(first, reply);
         }
@@ -260,9 +249,9 @@ final class Appender extends LogAppenderBase {
                 || engine.isHandingOver();
     }
 
-    private void onMismatch(long first, AppendEntriesReplyProto reply) {
+    private void onMismatch(long first, AppendReply reply) {
         long next = Math.min(
-                Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1),
+                Math.max(reply.nextIndex(), reply.commit() + 1),
                 getRaftLog().getNextIndex());
         if (next <= follower.getMatchIndex()) {
             // It has lost entries that it once held. This is Ratis's only way to lower a match index.

@@ -1,5 +1,6 @@
 package dev.switchyard.raft;
 
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
@@ -107,6 +108,6 @@ final class ArchiveKeeper {
                 .peers()
                 .call(node, Peers.READ_ENTRIES, Peers.PATIENT, Json.encode(request))
                 .join();
-        return Wire.decodeAppend(reply).getEntriesList();
+        return AppendRequest.decodeEntries(new Decoder(reply));
     }
 }

@@ -60,11 +60,11 @@ final class Engine implements AutoCloseable {
     private final ApplierSignal applier = new ApplierSignal(this::appliesAtLeisure);
     private final AtomicInteger handovers = new AtomicInteger();
     private final AtomicBoolean condemned = new AtomicBoolean();
-    private final Laggards laggards = new Laggards();
+    private volatile boolean laggards;
     private volatile @Nullable Members members;
 
     /** Kept, because every look at the status asks for them. */
-    private record Members(RaftConfiguration of, List<ReplicaId> ids) {}
+    private record Members(RaftConfiguration of, List<ReplicaId> ids, List<String> nodes, boolean withSelf) {}
 
     /** Ratis checks every entry as it loads, so the files are read twice only when it finds damage. */
     static Engine start(RatisReplica replica, ReplicaFolder folder, Snapshots snapshots, MachineDriver driver)
@@ -133,9 +133,10 @@ final class Engine implements AutoCloseable {
         return loading;
     }
 
-    Laggards laggards() {
-        return laggards;
-    }
+    /** Whether some follower is behind, as the last leader has said. */
+boolean hasLaggards() { return laggards; }
+
+void setLaggards(boolean any) { laggards = any; }
 
     RatisInternals internals() {
         return internals;
@@ -187,22 +188,24 @@ final class Engine implements AutoCloseable {
     }
 
     List<ReplicaId> members() {
-        return membersOf(division.getRaftConf());
-    }
+        return membersOf(division.getRaftConf()).ids; }
 
-    private List<ReplicaId> membersOf(RaftConfiguration configuration) {
+List<String> memberNodes() { return membersOf(division.getRaftConf()).nodes; }
+
+    private Members membersOf(RaftConfiguration configuration) {
         Members known = members;
         if (known == null || !known.of.equals(configuration)) {
-            known = new Members(configuration, ReplicaId.membersOf(configuration));
+            List<ReplicaId> ids = ReplicaId.membersOf(configuration);
+boolean withSelf = configuration.getCurrentPeers().stream().anyMatch(peer -> peer.getId().equals(server.getId()));
+known = new Members(configuration, ids, ReplicaId.nodesOf(ids), withSelf);
             members = known;
         }
-        return known.ids;
+        return known;
     }
 
     /** False for a newcomer that is catching up, and from the start of a change that removes it. */
     boolean isMember() {
-        return division.getRaftConf().getCurrentPeers().stream()
-                .anyMatch(peer -> peer.getId().equals(server.getId()));
+        return membersOf(division.getRaftConf()).withSelf;
     }
 
     Position last() {
@@ -219,8 +222,7 @@ final class Engine implements AutoCloseable {
         return new Report(
                 replica.id(),
                 Math.max(last.term(), division.getInfo().getCurrentTerm()),
-                last,
-                membersOf(configuration),
+                last, membersOf(configuration).ids,
                 settled ? configuration.getLogEntryIndex() : RaftLog.INVALID_LOG_INDEX,
                 division.getInfo().getLastAppliedIndex(),
                 !loading.isPrepared(),

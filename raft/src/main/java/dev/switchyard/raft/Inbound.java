@@ -1,5 +1,9 @@
 package dev.switchyard.raft;
 
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.jspecify.annotations.Nullable;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +27,9 @@ final class Inbound {
     /** Ratis compares a request with the log under its lock, but appends outside it. */
     private final ReentrantLock appending = new ReentrantLock();
 
-    private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(null);
+    private @Nullable ReplicaId headerFrom;
+private RaftRpcRequestProto header = RaftRpcRequestProto.getDefaultInstance();
+private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(null);
     private volatile long heardNs = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
     private volatile long leaderCommit = RaftLog.INVALID_LOG_INDEX;
     private volatile boolean heir;
@@ -35,18 +41,15 @@ final class Inbound {
         workers = engine.replica().host().workers();
     }
 
-    CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
+    CompletableFuture<AppendReply> append(AppendRequest request) {
         requireOpenGate();
-        if (!gate.admitsLeader(request.getLeaderTerm())) {
-            return CompletableFuture.completedFuture(AppendEntriesReplyProto.newBuilder()
-                    .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
-                    .setTerm(gate.floorTerm())
-                    .build());
+        if (!gate.admitsLeader(request.term())) {
+            return CompletableFuture.completedFuture(new AppendReply(AppendResult.NOT_LEADER, gate.floorTerm(), 0, 0));
         }
         DivisionInfo info = engine.division().getInfo();
         // A vote or a change of term syncs a file, which a network thread must not wait for.
         boolean settled =
-                info.isFollower() && info.getCurrentTerm() == request.getLeaderTerm() && info.getLeaderId() != null;
+                info.isFollower() && info.getCurrentTerm() == request.term() && info.getLeaderId() != null;
         if (settled && appending.tryLock()) {
             try {
                 return appendLocked(request);
@@ -58,7 +61,7 @@ final class Inbound {
                 .thenCompose(reply -> reply);
     }
 
-    private CompletableFuture<AppendEntriesReplyProto> lockAndAppend(AppendEntriesRequestProto request) {
+    private CompletableFuture<AppendReply> lockAndAppend(AppendRequest request) {
         appending.lock();
         try {
             return appendLocked(request);
@@ -67,15 +70,13 @@ final class Inbound {
         }
     }
 
-    private CompletableFuture<AppendEntriesReplyProto> appendLocked(AppendEntriesRequestProto request) {
-        boolean hasEntries = request.getEntriesCount() > 0;
+    private CompletableFuture<AppendReply> appendLocked(AppendRequest request) {
+        boolean hasEntries = !request.entries().isEmpty();
         if (hasEntries && !lastEntries.isDone()) {
             throw new RpcException(Kind.FAILED, "earlier entries are still being written");
         }
         // Until a cut in the log is on disk, the flush index speaks of entries that are gone.
-        var checked = hasEntries || lastEntries.isDone()
-                ? request
-                : request.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
+        var checked = forRatis(request, hasEntries || lastEntries.isDone() ? request.commit() : RaftLog.INVALID_LOG_INDEX);
         var reply = HostContext.attempt(() -> engine.server().appendEntriesAsync(checked));
         if (hasEntries) {
             lastEntries = reply;
@@ -83,22 +84,44 @@ final class Inbound {
         return reply.thenApply(answer -> noted(request, answer));
     }
 
-    private AppendEntriesReplyProto noted(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
-        boolean matched = reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS;
+    private AppendEntriesRequestProto forRatis(AppendRequest request, long commit) {
+        if (!request.leader().equals(headerFrom)) {
+            headerFrom = request.leader();
+            header = Wire.header(request.group(), request.leader(), request.follower());
+        }
+        var message = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderTerm(request.term())
+                .setLeaderCommit(commit)
+                .setInitializing(request.initializing())
+                .addAllEntries(request.entries());
+        Position previous = request.previous();
+        if (previous != null) {
+            message.setPreviousLog(TermIndexProto.newBuilder().setTerm(previous.term()).setIndex(previous.index()));
+        }
+        return message.build();
+    }
+
+    /** The highest term in which this replica may have voted or followed. */
+    long promisedTerm() {
+        requireOpenGate();
+        return Math.max(gate.floorTerm(), engine.division().getInfo().getCurrentTerm());
+    }
+
+    private AppendReply noted(AppendRequest request, AppendEntriesReplyProto reply) {
+        boolean matched = reply.getResult() == AppendResult.SUCCESS;
         // Ratis acknowledges at once an entry that it already has, even if that one is still waiting for its sync.
         if (matched && reply.getMatchIndex() > engine.division().getRaftLog().getFlushIndex()) {
             throw new RpcException(Kind.FAILED, "the entries are not on disk yet");
         }
-        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-            engine.replica().promises().noteTerm(request.getLeaderTerm());
-            if (matched && request.getEntriesCount() > 0) {
+        if (reply.getResult() != AppendResult.NOT_LEADER) {
+            engine.replica().promises().noteTerm(request.term());
+            if (matched && !request.entries().isEmpty()) {
                 engine.replica().promises().noteLog(engine);
             }
             heardNs = System.nanoTime();
-            engine.laggards().hear(request);
-            leaderCommit = request.hasPreviousLog() ? request.getLeaderCommit() : RaftLog.INVALID_LOG_INDEX;
-        }
-        return reply;
+            engine.setLaggards(request.laggards());
+            leaderCommit = request.previous() != null ? request.commit() : RaftLog.INVALID_LOG_INDEX; } return new AppendReply(reply.getResult(), reply.getTerm(), reply.getNextIndex(), reply.getFollowerCommit());
     }
 
     CompletableFuture<RequestVoteReplyProto> vote(RequestVoteRequestProto request) {

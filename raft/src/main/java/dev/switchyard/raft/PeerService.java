@@ -1,5 +1,6 @@
 package dev.switchyard.raft;
 
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
@@ -23,7 +24,12 @@ record PeerService(HostContext context, RatisHost host) {
     private static final int READ_BYTES = 2 << 20;
 
     void registerWith(RpcRegistry port) {
-        port.register(Peers.APPEND, body -> append(Wire.decodeAppend(body)).thenApply(Wire::encode));
+        port.register(Peers.APPEND, body -> append(AppendRequest.decode(body)).thenApply(AppendReply::encode));
+        port.register(Peers.TERM, body -> {
+            Decoder in = new Decoder(body);
+            RatisReplica replica = replica(new GroupId((int) in.getSigned()), new ReplicaId(in.getString(), in.getVarint()));
+            return CompletableFuture.completedFuture(new Encoder(10).putVarint(replica.serving().inbound().promisedTerm()).bytes());
+        });
         port.register(Peers.HOLD, body -> Lifelines.serve(context));
         port.register(Peers.VOTE, body -> {
             var request = Wire.decode(RequestVoteRequestProto.parser(), body);
@@ -44,7 +50,7 @@ record PeerService(HostContext context, RatisHost host) {
                 }));
         port.register(Peers.OFFER_SNAPSHOT, body -> {
             var offer = Json.decode(body, Peers.SnapshotOffer.class);
-            replica(offer.group(), offer.to().toString()).keeper().offer(offer);
+            replica(offer.group(), offer.to()).keeper().offer(offer);
             return CompletableFuture.completedFuture(Bytes.EMPTY);
         });
         port.register(
@@ -68,21 +74,14 @@ record PeerService(HostContext context, RatisHost host) {
         return Json.encode(new Peers.Reports(host.reports(question.group(), replica)));
     }
 
-    private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
-        RaftRpcRequestProto header = request.getServerRequest();
-        GroupId group = Wire.groupOf(header);
-        RatisReplica replica = host.replica(group);
-        boolean unknown = replica == null
-                || !replica.gate().isOpen()
-                || !replica.id().toString().equals(header.getReplyId().toStringUtf8());
-        if (unknown && !request.getInitializing()) {
+    private CompletableFuture<AppendReply> append(AppendRequest request) {
+        RatisReplica replica = host.replica(request.group());
+        boolean unknown = replica == null || !replica.gate().isOpen() || !replica.id().equals(request.follower());
+        if (unknown && !request.initializing()) {
             // A leader counts this node as a member, so a lost or outdated disk learns of the group from it.
-            host.rejoin(
-                    group,
-                    List.of(ReplicaId.parse(header.getRequestorId().toStringUtf8())
-                            .node()));
+            host.rejoin(request.group(), List.of(request.leader().node()));
         }
-        return inbound(header).append(request);
+        return replica(request.group(), request.follower()).serving().inbound().append(request);
     }
 
     /** At least one entry, and only committed ones. */
@@ -94,7 +93,7 @@ record PeerService(HostContext context, RatisHost host) {
         }
         List<LogEntryProto> entries = engine.entries(request.from(), last, READ_BYTES);
         Encoder reply = new Encoder();
-        for (Bytes part : Wire.encodeAppend(AppendEntriesRequestProto.getDefaultInstance(), entries)) {
+        for (Bytes part : AppendRequest.encodeEntries(new Encoder(), entries)) {
             reply.putRaw(part);
         }
         return reply.bytes();
@@ -111,14 +110,13 @@ record PeerService(HostContext context, RatisHost host) {
     }
 
     private Inbound inbound(RaftRpcRequestProto header) {
-        return replica(Wire.groupOf(header), header.getReplyId().toStringUtf8())
-                .serving()
+        return replica(Wire.groupOf(header), ReplicaId.parse(header.getReplyId().toStringUtf8())).serving()
                 .inbound();
     }
 
-    private RatisReplica replica(GroupId group, String id) {
+    private RatisReplica replica(GroupId group, ReplicaId id) {
         RatisReplica replica = replica(group);
-        if (!replica.id().toString().equals(id)) {
+        if (!replica.id().equals(id)) {
             throw new RpcException(Kind.UNREACHABLE, context.node() + " holds " + replica.id() + ", not " + id);
         }
         return replica;

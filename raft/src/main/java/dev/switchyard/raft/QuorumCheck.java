@@ -13,7 +13,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 
 /**
- * Raft's read index: one round of heartbeats, which touches no disk. Ratis's own skips the round for a commit index that
+ * Raft's read index: one round of questions for the followers' terms, which touches no disk. Ratis's own skips the round for a commit index that
  * it has confirmed before, so a leader that is cut off goes on answering.
  */
 final class QuorumCheck {

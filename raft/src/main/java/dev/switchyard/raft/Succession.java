@@ -59,7 +59,7 @@ final class Succession {
                             || peer.appliedIndex() >= own.last().index());
             if (better && isIdleLeader()) {
                 var stand = StartLeaderElectionRequestProto.newBuilder()
-                        .setServerRequest(appender.header())
+                        .setServerRequest(Wire.header(engine.replica().group(), engine.replica().id(), appender.followerId()))
                         .setLeaderLastEntry(own.last().toTermIndex().toProto());
                 return engine.replica()
                         .host()

@@ -81,10 +81,7 @@ final class Takeover {
     /** Ratis refuses it if the term or the leader has changed meanwhile. */
     private StartLeaderElectionRequestProto inPlaceOf(RaftPeerId leader) {
         return StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(leader.toByteString())
-                        .setReplyId(engine.server().getId().toByteString())
-                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(Wire.toRatis(replica.group()))))
+                .setServerRequest(Wire.header(replica.group(), ReplicaId.of(leader), replica.id()))
                 .setLeaderLastEntry(engine.last().toTermIndex().toProto())
                 .build();
     }

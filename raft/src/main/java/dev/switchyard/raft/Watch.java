@@ -1,5 +1,6 @@
 package dev.switchyard.raft;
 
+import java.util.Objects;
 import dev.switchyard.protocol.ReplicaStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ final class Watch {
     private volatile boolean inStep;
 
     private volatile boolean holdsLog;
-    private String logged = "";
+    private @Nullable ReplicaStatus logged;
     private int ticksInDoubt;
     private long ticks;
     private long heardNs;
@@ -94,7 +95,8 @@ final class Watch {
                 && engine.division().getRaftLog().getFlushIndex() >= recentCommits.getFirst();
         logChanges();
         if (leader && !recentCommits.isEmpty()) {
-            engine.laggards().look(engine.appenders(), recentCommits.getFirst());
+            long committed = recentCommits.getFirst();
+engine.setLaggards(engine.appenders().stream().anyMatch(appender -> appender.getFollower().getMatchIndex() < committed));
         }
         if (inTouch) {
             ticksInDoubt = 0;
@@ -115,7 +117,7 @@ final class Watch {
     }
 
     boolean hasMemberBehind() {
-        return !inStep || !engine.loading().isDone() || engine.laggards().any();
+        return !inStep || !engine.loading().isDone() || engine.hasLaggards();
     }
 
     ReplicaStatus status() {
@@ -128,8 +130,7 @@ final class Watch {
                 leader == null ? null : ReplicaId.of(leader).node(),
                 info.getCurrentTerm(),
                 info.getLastAppliedIndex(),
-                ReplicaId.nodesOf(engine.members()),
-                replica.gate().waitingFor(),
+                engine.memberNodes(), replica.gate().waitingFor(),
                 inStep && loaded,
                 holdsLog && !(inStep && loaded));
     }
@@ -174,13 +175,15 @@ final class Watch {
 
     private void logChanges() {
         ReplicaStatus now = status();
+        if (logged != null && logged.term() == now.term() && Objects.equals(logged.leader(), now.leader()) && logged.current() == now.current() && logged.loading() == now.loading()) {
+            return;
+        }
+        logged = now;
         String state = now.current() ? "current" : now.loading() ? "voting, and loading" : "behind";
-        String line = now.leader() == null
-                ? "has no leader"
-                : "is led by " + now.leader() + " in term " + now.term() + "; this replica is " + state;
-        if (!line.equals(logged)) {
-            logged = line;
-            LOG.info("{} {}", replica.group(), line);
+        if (now.leader() == null) {
+            LOG.info("{} has no leader", now.group());
+        } else {
+            LOG.info("{} is led by {} in term {}; this replica is {}", now.group(), now.leader(), now.term(), state);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.switchyard.raft;
 
+import org.apache.ratis.util.ProtoUtils;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -22,7 +23,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
-/** Ratis's messages as RPC bodies. An entry's payload travels beside its protobuf, so that it is never copied here. */
+/** Ratis's messages and ids as RPC bodies. */
 final class Wire {
     private static final long GROUP_PREFIX = 0x5377_6974_6368_7961L;
 
@@ -34,6 +35,14 @@ final class Wire {
 
     static UUID uuidOf(GroupId group) {
         return new UUID(GROUP_PREFIX, group.value());
+    }
+
+    static RaftRpcRequestProto header(GroupId group, ReplicaId from, ReplicaId to) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(from.toString()))
+                .setReplyId(ByteString.copyFromUtf8(to.toString()))
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(toRatis(group)))
+                .build();
     }
 
     static GroupId groupOf(RaftRpcRequestProto header) {
@@ -51,43 +60,6 @@ final class Wire {
         } catch (InvalidProtocolBufferException e) {
             throw new MalformedException("not a Raft message", e);
         }
-    }
-
-    static Bytes[] encodeAppend(AppendEntriesRequestProto withoutEntries, List<LogEntryProto> entries) {
-        Bytes[] parts = new Bytes[1 + entries.size()];
-        Encoder head = new Encoder(128 + 64 * entries.size());
-        head.putBytes(encode(withoutEntries)).putVarint(entries.size());
-        for (int i = 0; i < entries.size(); i++) {
-            LogEntryProto entry = entries.get(i);
-            parts[i + 1] = payloadOf(entry);
-            head.putBytes(encode(withPayload(entry, Bytes.EMPTY))).putVarint(parts[i + 1].length());
-        }
-        parts[0] = head.bytes();
-        return parts;
-    }
-
-    static AppendEntriesRequestProto decodeAppend(Bytes body) {
-        Decoder decoder = new Decoder(body);
-        var request = decode(AppendEntriesRequestProto.parser(), decoder.getBytes()).toBuilder();
-        List<LogEntryProto> entries = new ArrayList<>();
-        List<Integer> lengths = new ArrayList<>();
-        for (int count = decoder.getInt(); count > 0; count--) {
-            entries.add(decode(LogEntryProto.parser(), decoder.getBytes()));
-            lengths.add(decoder.getInt());
-        }
-        for (int i = 0; i < entries.size(); i++) {
-            int length = lengths.get(i);
-            request.addEntries(withPayload(entries.get(i), new Bytes(body.array(), decoder.skip(length), length)));
-        }
-        return request.build();
-    }
-
-    private static LogEntryProto withPayload(LogEntryProto entry, Bytes payload) {
-        if (!entry.hasStateMachineLogEntry()) {
-            return entry;
-        }
-        var content = entry.getStateMachineLogEntry().toBuilder().setLogData(wrap(payload));
-        return entry.toBuilder().setStateMachineLogEntry(content).build();
     }
 
     static ByteString wrap(Bytes bytes) {
