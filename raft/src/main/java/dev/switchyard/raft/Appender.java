@@ -1,6 +1,5 @@
 package dev.switchyard.raft;
 
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
@@ -9,17 +8,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Keeps one follower's log equal to its leader's. Unlike Ratis's own appenders it has no thread: whoever appends, or
@@ -34,7 +30,7 @@ final class Appender extends LogAppenderBase {
     private final HostContext host;
     private final FollowerInfo follower;
     private final ReplicaId followerId;
-    
+
     private final long term;
     private volatile boolean running;
 
@@ -171,14 +167,11 @@ final class Appender extends LogAppenderBase {
         }
         RatisReplica self = engine.replica();
         boolean newcomer = getLeaderState().isFollowerBootstrapping(follower);
-        var request = new AppendRequest(self.group(), self.id(), followerId, term, commit, previous, newcomer, engine.hasLaggards(), entries);
+        var request = new AppendRequest(
+                self.group(), self.id(), followerId, term, commit, previous, newcomer, engine.hasLaggards(), entries);
         lastSentNs = System.nanoTime();
         return host.peers()
-                .call(
-                        followerId.node(),
-                        Peers.APPEND,
-                        hasEntries ? Peers.PATIENT : Peers.PROMPT,
-                        request.encode())
+                .call(followerId.node(), Peers.APPEND, hasEntries ? Peers.PATIENT : Peers.PROMPT, request.encode())
                 .thenApply(AppendReply::decode)
                 .whenComplete((reply, failure) -> {
                     if (failure == null) {
@@ -251,8 +244,7 @@ final class Appender extends LogAppenderBase {
 
     private void onMismatch(long first, AppendReply reply) {
         long next = Math.min(
-                Math.max(reply.nextIndex(), reply.commit() + 1),
-                getRaftLog().getNextIndex());
+                Math.max(reply.nextIndex(), reply.commit() + 1), getRaftLog().getNextIndex());
         if (next <= follower.getMatchIndex()) {
             // It has lost entries that it once held. This is Ratis's only way to lower a match index.
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);

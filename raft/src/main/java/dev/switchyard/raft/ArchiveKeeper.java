@@ -1,7 +1,7 @@
 package dev.switchyard.raft;
 
-import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -134,9 +134,13 @@ final class Engine implements AutoCloseable {
     }
 
     /** Whether some follower is behind, as the last leader has said. */
-boolean hasLaggards() { return laggards; }
+    boolean hasLaggards() {
+        return laggards;
+    }
 
-void setLaggards(boolean any) { laggards = any; }
+    void setLaggards(boolean any) {
+        laggards = any;
+    }
 
     RatisInternals internals() {
         return internals;
@@ -188,16 +192,20 @@ void setLaggards(boolean any) { laggards = any; }
     }
 
     List<ReplicaId> members() {
-        return membersOf(division.getRaftConf()).ids; }
+        return membersOf(division.getRaftConf()).ids;
+    }
 
-List<String> memberNodes() { return membersOf(division.getRaftConf()).nodes; }
+    List<String> memberNodes() {
+        return membersOf(division.getRaftConf()).nodes;
+    }
 
     private Members membersOf(RaftConfiguration configuration) {
         Members known = members;
         if (known == null || !known.of.equals(configuration)) {
             List<ReplicaId> ids = ReplicaId.membersOf(configuration);
-boolean withSelf = configuration.getCurrentPeers().stream().anyMatch(peer -> peer.getId().equals(server.getId()));
-known = new Members(configuration, ids, ReplicaId.nodesOf(ids), withSelf);
+            boolean withSelf = configuration.getCurrentPeers().stream()
+                    .anyMatch(peer -> peer.getId().equals(server.getId()));
+            known = new Members(configuration, ids, ReplicaId.nodesOf(ids), withSelf);
             members = known;
         }
         return known;
@@ -222,7 +230,8 @@ known = new Members(configuration, ids, ReplicaId.nodesOf(ids), withSelf);
         return new Report(
                 replica.id(),
                 Math.max(last.term(), division.getInfo().getCurrentTerm()),
-                last, membersOf(configuration).ids,
+                last,
+                membersOf(configuration).ids,
                 settled ? configuration.getLogEntryIndex() : RaftLog.INVALID_LOG_INDEX,
                 division.getInfo().getLastAppliedIndex(),
                 !loading.isPrepared(),

@@ -1,9 +1,5 @@
 package dev.switchyard.raft;
 
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.jspecify.annotations.Nullable;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.util.concurrent.CompletableFuture;
@@ -11,13 +7,17 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
 
 /** What leaders and candidates ask of one running replica. Nothing here reaches Ratis without passing the gate. */
 final class Inbound {
@@ -28,8 +28,8 @@ final class Inbound {
     private final ReentrantLock appending = new ReentrantLock();
 
     private @Nullable ReplicaId headerFrom;
-private RaftRpcRequestProto header = RaftRpcRequestProto.getDefaultInstance();
-private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(null);
+    private RaftRpcRequestProto header = RaftRpcRequestProto.getDefaultInstance();
+    private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(null);
     private volatile long heardNs = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
     private volatile long leaderCommit = RaftLog.INVALID_LOG_INDEX;
     private volatile boolean heir;
@@ -48,8 +48,7 @@ private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(nul
         }
         DivisionInfo info = engine.division().getInfo();
         // A vote or a change of term syncs a file, which a network thread must not wait for.
-        boolean settled =
-                info.isFollower() && info.getCurrentTerm() == request.term() && info.getLeaderId() != null;
+        boolean settled = info.isFollower() && info.getCurrentTerm() == request.term() && info.getLeaderId() != null;
         if (settled && appending.tryLock()) {
             try {
                 return appendLocked(request);
@@ -76,7 +75,8 @@ private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(nul
             throw new RpcException(Kind.FAILED, "earlier entries are still being written");
         }
         // Until a cut in the log is on disk, the flush index speaks of entries that are gone.
-        var checked = forRatis(request, hasEntries || lastEntries.isDone() ? request.commit() : RaftLog.INVALID_LOG_INDEX);
+        var checked =
+                forRatis(request, hasEntries || lastEntries.isDone() ? request.commit() : RaftLog.INVALID_LOG_INDEX);
         var reply = HostContext.attempt(() -> engine.server().appendEntriesAsync(checked));
         if (hasEntries) {
             lastEntries = reply;
@@ -97,7 +97,8 @@ private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(nul
                 .addAllEntries(request.entries());
         Position previous = request.previous();
         if (previous != null) {
-            message.setPreviousLog(TermIndexProto.newBuilder().setTerm(previous.term()).setIndex(previous.index()));
+            message.setPreviousLog(
+                    TermIndexProto.newBuilder().setTerm(previous.term()).setIndex(previous.index()));
         }
         return message.build();
     }
@@ -121,7 +122,9 @@ private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(nul
             }
             heardNs = System.nanoTime();
             engine.setLaggards(request.laggards());
-            leaderCommit = request.previous() != null ? request.commit() : RaftLog.INVALID_LOG_INDEX; } return new AppendReply(reply.getResult(), reply.getTerm(), reply.getNextIndex(), reply.getFollowerCommit());
+            leaderCommit = request.previous() != null ? request.commit() : RaftLog.INVALID_LOG_INDEX;
+        }
+        return new AppendReply(reply.getResult(), reply.getTerm(), reply.getNextIndex(), reply.getFollowerCommit());
     }
 
     CompletableFuture<RequestVoteReplyProto> vote(RequestVoteRequestProto request) {

@@ -1,7 +1,7 @@
 package dev.switchyard.raft;
 
-import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
@@ -11,8 +11,6 @@ import dev.switchyard.transport.RpcRegistry;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -27,8 +25,11 @@ record PeerService(HostContext context, RatisHost host) {
         port.register(Peers.APPEND, body -> append(AppendRequest.decode(body)).thenApply(AppendReply::encode));
         port.register(Peers.TERM, body -> {
             Decoder in = new Decoder(body);
-            RatisReplica replica = replica(new GroupId((int) in.getSigned()), new ReplicaId(in.getString(), in.getVarint()));
-            return CompletableFuture.completedFuture(new Encoder(10).putVarint(replica.serving().inbound().promisedTerm()).bytes());
+            RatisReplica replica =
+                    replica(new GroupId((int) in.getSigned()), new ReplicaId(in.getString(), in.getVarint()));
+            return CompletableFuture.completedFuture(new Encoder(10)
+                    .putVarint(replica.serving().inbound().promisedTerm())
+                    .bytes());
         });
         port.register(Peers.HOLD, body -> Lifelines.serve(context));
         port.register(Peers.VOTE, body -> {
@@ -76,7 +77,8 @@ record PeerService(HostContext context, RatisHost host) {
 
     private CompletableFuture<AppendReply> append(AppendRequest request) {
         RatisReplica replica = host.replica(request.group());
-        boolean unknown = replica == null || !replica.gate().isOpen() || !replica.id().equals(request.follower());
+        boolean unknown =
+                replica == null || !replica.gate().isOpen() || !replica.id().equals(request.follower());
         if (unknown && !request.initializing()) {
             // A leader counts this node as a member, so a lost or outdated disk learns of the group from it.
             host.rejoin(request.group(), List.of(request.leader().node()));
@@ -110,7 +112,8 @@ record PeerService(HostContext context, RatisHost host) {
     }
 
     private Inbound inbound(RaftRpcRequestProto header) {
-        return replica(Wire.groupOf(header), ReplicaId.parse(header.getReplyId().toStringUtf8())).serving()
+        return replica(Wire.groupOf(header), ReplicaId.parse(header.getReplyId().toStringUtf8()))
+                .serving()
                 .inbound();
     }
 

@@ -26,7 +26,7 @@ record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     static final int MOVE = 8;
     static final int READ_ENTRIES = 9;
     static final int HOLD = 10;
-static final int TERM = 11;
+    static final int TERM = 11;
 
     static final Duration PROMPT = Duration.ofSeconds(2);
     static final Duration PATIENT = Duration.ofSeconds(30);

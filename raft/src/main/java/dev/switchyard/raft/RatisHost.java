@@ -69,7 +69,7 @@ public final class RatisHost implements ReplicaHost {
     private final Lifelines lifelines;
     private long tickedNs = System.nanoTime();
     private volatile boolean started;
-    private volatile boolean catchingUp = true;
+    private final CompletableFuture<Void> caughtUp = new CompletableFuture<>();
     private boolean closed;
 
     /**
@@ -156,13 +156,16 @@ public final class RatisHost implements ReplicaHost {
         }
         rejoiner.tick();
         lifelines.tick();
-        catchingUp = replicas.values().stream().anyMatch(RatisReplica::isCatchingUp);
+        boolean catchingUp = replicas.values().stream().anyMatch(RatisReplica::isCatchingUp);
         context.loaders().tick(catchingUp);
+        if (!catchingUp) {
+            caughtUp.complete(null);
+        }
     }
 
-    /** Whether some replica is behind its leader, or has only just begun to look for one. */
-    public boolean isCatchingUp() {
-        return catchingUp;
+    /** Completes once, after the start, each replica has either caught up or found no leader to follow. */
+    public CompletableFuture<Void> caughtUp() {
+        return caughtUp.copy();
     }
 
     @Override

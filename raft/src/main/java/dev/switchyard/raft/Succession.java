@@ -59,7 +59,8 @@ final class Succession {
                             || peer.appliedIndex() >= own.last().index());
             if (better && isIdleLeader()) {
                 var stand = StartLeaderElectionRequestProto.newBuilder()
-                        .setServerRequest(Wire.header(engine.replica().group(), engine.replica().id(), appender.followerId()))
+                        .setServerRequest(Wire.header(
+                                engine.replica().group(), engine.replica().id(), appender.followerId()))
                         .setLeaderLastEntry(own.last().toTermIndex().toProto());
                 return engine.replica()
                         .host()

@@ -4,11 +4,9 @@ import dev.switchyard.protocol.GroupId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Replaces a lost leader sooner than Ratis's timer would, which takes one to two timeouts. A follower that has given its

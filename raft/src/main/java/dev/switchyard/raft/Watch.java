@@ -1,6 +1,5 @@
 package dev.switchyard.raft;
 
-import java.util.Objects;
 import dev.switchyard.protocol.ReplicaStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +96,8 @@ final class Watch {
         logChanges();
         if (leader && !recentCommits.isEmpty()) {
             long committed = recentCommits.getFirst();
-engine.setLaggards(engine.appenders().stream().anyMatch(appender -> appender.getFollower().getMatchIndex() < committed));
+            engine.setLaggards(engine.appenders().stream()
+                    .anyMatch(appender -> appender.getFollower().getMatchIndex() < committed));
         }
         if (inTouch) {
             ticksInDoubt = 0;
@@ -130,7 +131,8 @@ engine.setLaggards(engine.appenders().stream().anyMatch(appender -> appender.get
                 leader == null ? null : ReplicaId.of(leader).node(),
                 info.getCurrentTerm(),
                 info.getLastAppliedIndex(),
-                engine.memberNodes(), replica.gate().waitingFor(),
+                engine.memberNodes(),
+                replica.gate().waitingFor(),
                 inStep && loaded,
                 holdsLog && !(inStep && loaded));
     }
@@ -175,7 +177,11 @@ engine.setLaggards(engine.appenders().stream().anyMatch(appender -> appender.get
 
     private void logChanges() {
         ReplicaStatus now = status();
-        if (logged != null && logged.term() == now.term() && Objects.equals(logged.leader(), now.leader()) && logged.current() == now.current() && logged.loading() == now.loading()) {
+        if (logged != null
+                && logged.term() == now.term()
+                && Objects.equals(logged.leader(), now.leader())
+                && logged.current() == now.current()
+                && logged.loading() == now.loading()) {
             return;
         }
         logged = now;

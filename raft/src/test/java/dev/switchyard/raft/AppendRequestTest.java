@@ -19,7 +19,8 @@ class AppendRequestTest {
         LogEntryProto members = LogEntryProto.newBuilder()
                 .setTerm(3)
                 .setIndex(8)
-                .setConfigurationEntry(RaftConfigurationProto.newBuilder().addPeers(leader.toPeer().getRaftPeerProto()))
+                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                        .addPeers(leader.toPeer().getRaftPeerProto()))
                 .build();
         LogEntryProto events = LogEntryProto.newBuilder()
                 .setTerm(3)
@@ -31,7 +32,15 @@ class AppendRequestTest {
                 .build();
         for (Position previous : new Position[] {new Position(2, 7), null}) {
             AppendRequest sent = new AppendRequest(
-                    GroupId.CONTROL, leader, new ReplicaId("b", 5), 3, -1, previous, true, false, List.of(members, events));
+                    GroupId.CONTROL,
+                    leader,
+                    new ReplicaId("b", 5),
+                    3,
+                    -1,
+                    previous,
+                    true,
+                    false,
+                    List.of(members, events));
             Encoder body = new Encoder();
             List.of(sent.encode()).forEach(body::putRaw);
             assertThat(AppendRequest.decode(body.bytes())).isEqualTo(sent);

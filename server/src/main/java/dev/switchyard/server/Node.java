@@ -61,6 +61,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -71,6 +72,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int MAX_PEER_REQUEST_BYTES = 64 << 20;
+    private static final int MOST_CLOSED_S = 15;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
@@ -200,6 +202,8 @@ public final class Node implements AutoCloseable {
         heard.set(true);
         workers.start(control, () -> !Heartbeat.onlyCatchesUp(config.self().name(), statuses.get()), sender::refresh);
         keep(new FinalityProbe(ledger, settings, metrics, wall));
+        // A refused connection sends a client to another node, and leaves this one its cores for catching up.
+        host.caughtUp().completeOnTimeout(null, MOST_CLOSED_S, TimeUnit.SECONDS).join();
         clientPort.listen(config.bindHost(), port + 1);
         DiskRowFiles replyFiles = keep(new DiskRowFiles(config.data().resolve("replies"), null, Loop::nowMs));
         watcher.every(1000, replyFiles::sweep);
