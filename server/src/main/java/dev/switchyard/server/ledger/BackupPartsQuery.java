@@ -47,7 +47,7 @@ final class BackupPartsQuery implements RowReads.Query {
 
     @Override
     public void sort(int window, Bytes block, RowSorter sorter) {
-        sorter.add(Page.holding(block).bucket(), block);
+        sorter.addUnique(Page.holding(block).bucket(), block);
     }
 
     @Override

@@ -8,9 +8,10 @@ import dev.switchyard.core.rows.RowFolder;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.server.http.Response;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,13 +27,25 @@ final class JsonParts {
         void write() throws IOException;
     }
 
-    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream(512);
+    private final Encoder buffer = new Encoder(512);
     private final SerializerProvider serializers = Response.MAPPER.getSerializerProviderInstance();
     private final JsonGenerator json;
 
+    private final class Appender extends OutputStream {
+        @Override
+        public void write(int one) {
+            buffer.putByte(one);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            buffer.putRaw(bytes, offset, length);
+        }
+    }
+
     JsonParts() {
         try {
-            json = Response.MAPPER.createGenerator(buffer);
+            json = Response.MAPPER.createGenerator(new Appender());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -56,8 +69,8 @@ final class JsonParts {
     }
 
     private Bytes take() {
-        Bytes part = Bytes.of(buffer.toByteArray());
-        buffer.reset();
+        Bytes part = Bytes.of(buffer.bytes().copy());
+        buffer.truncate(0);
         return part;
     }
 
@@ -80,7 +93,7 @@ final class JsonParts {
 
     /** @param blocks sorted, each series once */
     Source<Step> rows(Source<Bytes> blocks, IntFunction<String> ownerOfBucket) {
-        RowsJson items = new RowsJson(json, ownerOfBucket);
+        RowsJson items = new RowsJson(json, buffer, ownerOfBucket);
         Source<Step> steps = blocks.map(block -> () -> {
             for (RowReader row = new RowReader(block); row.next(); ) {
                 items.add(row);

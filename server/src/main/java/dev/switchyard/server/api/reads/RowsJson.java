@@ -7,6 +7,7 @@ import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowFolder;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.server.http.Response;
 import java.io.IOException;
@@ -16,8 +17,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
- * Writes a window's stored rows, given in order, as the items of a JSON array. Plain sums go straight from their bytes,
- * since there may be millions.
+ * Writes a window's stored rows, given in order, as the items of a JSON array.
  */
 final class RowsJson {
     private static final SerializableString TENANT = new SerializedString("tenant");
@@ -33,12 +33,26 @@ final class RowsJson {
     private final ArrayDeque<Row> folded = new ArrayDeque<>();
     private final RowFolder folder = new RowFolder(folded::add);
 
-    RowsJson(JsonGenerator json, IntFunction<String> ownerOfBucket) {
+    private final Encoder out;
+    private final PlainRowJson plain;
+    /** Whether the last item went past the generator, which so has nothing in its buffer. */
+    private boolean direct;
+
+    /** @param out where the generator writes */
+    RowsJson(JsonGenerator json, Encoder out, IntFunction<String> ownerOfBucket) {
+        this.out = out;
+        plain = new PlainRowJson(out, ownerOfBucket);
         this.json = json;
         this.ownerOfBucket = ownerOfBucket;
     }
 
     void add(RowReader row) throws IOException {
+        if (PlainRowJson.spells(row)) {
+            beginDirect();
+            plain.write(row);
+            return;
+        }
+        direct = false;
         if (row.isPlain()) {
             flush();
             begin(row.tenantBytes(), row.meterBytes(), row.bucket());
@@ -47,6 +61,17 @@ final class RowsJson {
         } else {
             folder.add(row);
             writeFolded();
+        }
+    }
+
+    private void beginDirect() throws IOException {
+        if (direct) {
+            out.putByte(',');
+        } else {
+            flush();
+            json.writeRawValue(""); // The generator adds its comma, and counts the item.
+            json.flush();
+            direct = true;
         }
     }
 

@@ -20,7 +20,7 @@ record UsageQuery(Window first, int count, Selection rows, boolean incompleteWan
 
     @Override
     public void sort(int window, Bytes block, RowSorter sorter) {
-        sorter.add(window, block);
+        sorter.addUnique(window, block);
         sorter.add(count, block);
         AdjustedRows changes = adjusted.get(new Window(first.sizeS(), first.startS() + window * first.sizeS()));
         sorter.add(count + 1, changes == null ? block : changes.unchanged(block));

@@ -21,7 +21,7 @@ record WindowQuery(Window first, Selection rows, boolean incompleteWanted) imple
 
     @Override
     public void sort(int window, Bytes block, RowSorter sorter) {
-        sorter.add(0, block);
+        sorter.addUnique(0, block);
     }
 
     @Override
