@@ -5,7 +5,7 @@ import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.ledger.Origin;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.ledger.WindowRows;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.BucketSet;
@@ -19,11 +19,12 @@ import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
+import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.partition.Replay;
 import dev.switchyard.transport.Futures;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,13 +45,14 @@ final class Restatement {
     private static final int MAX_PASSES = 5;
     private static final int MAX_LISTED = 1000;
 
+    /** The ledger stores them on its own thread, and windows wait meanwhile. */
+    private static final int BLOCKS_AT_ONCE = 2000;
+
     /** @param maxBytes what the rows of one piece may take */
     record Services(Settings settings, ClusterLink link, RemoteLedger ledger, Replays replays, long maxBytes) {}
 
     /** The windows within {@code span}, which is itself none. */
     private record Piece(Window span, BucketSet buckets) {}
-
-    private static final class TooLarge extends Exception {}
 
     private final Services node;
     private final Settings settings;
@@ -111,29 +113,43 @@ final class Restatement {
                 .mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
                 .toList()
                 .forEach(CompletableFuture::join);
-        windowsOf(whole).forEach(window -> requireSealed(read(window, Selection.NONE)));
+        for (long sizeS : settings.windowsS()) {
+            sealedRows(within(whole, sizeS).toList(), Selection.NONE);
+        }
     }
 
-    private WindowView read(Window window, Selection rows) {
-        return node.ledger.window(window, rows, Duration.ZERO).join();
+    /** By each window's place in the list. Throws {@link RowSink.TooLarge} if they pass the limit of a piece. */
+    private Map<Integer, List<Bytes>> sealedRows(List<Window> windows, Selection rows) {
+        Map<Integer, List<Bytes>> found = new HashMap<>();
+        RowSink sink = new RowSink() {
+            @Override
+            public void add(int window, Bytes block) {
+                found.computeIfAbsent(window, added -> new ArrayList<>()).add(block);
+            }
+
+            @Override
+            public long limitBytes() {
+                return node.maxBytes;
+            }
+        };
+        if (!windows.isEmpty()) {
+            node.ledger
+                    .read(windows.get(0), windows.size(), rows, sink)
+                    .join()
+                    .forEach(read -> requireSealed(read.rows()));
+        }
+        return found;
     }
 
-    private static WindowView requireSealed(WindowView view) {
-        WindowHeader header = view.header();
+    private static void requireSealed(WindowRows read) {
+        WindowHeader header = read.header();
         if (header == null || !header.sealed()) {
-            throw new Problem(409, view.window() + (view.expired() ? " has expired" : " is not sealed yet"));
+            throw new Problem(409, read.window() + (read.expired() ? " has expired" : " is not sealed yet"));
         }
-        if (view.origin() != Origin.OWN) {
+        if (read.origin() != Origin.OWN) {
             throw new Problem(
-                    409, view.window() + " is from before this cluster was restored, so its events are not all here");
+                    409, read.window() + " is from before this cluster was restored, so its events are not all here");
         }
-        return view;
-    }
-
-    private List<Window> windowsOf(Window span) {
-        return settings.windowsS().stream()
-                .flatMap(sizeS -> within(span, sizeS))
-                .toList();
     }
 
     private static Stream<Window> within(Window span, long sizeS) {
@@ -148,7 +164,10 @@ final class Restatement {
         try {
             restate(piece);
             return List.of(piece.buckets);
-        } catch (TooLarge e) {
+        } catch (RowSink.TooLarge | CompletionException e) {
+            if (!(Futures.cause(e) instanceof RowSink.TooLarge)) {
+                throw e;
+            }
             int half = piece.buckets.size() / 2;
             if (half == 0) {
                 throw new Problem(
@@ -166,7 +185,7 @@ final class Restatement {
     }
 
     /** The ledger leaves out a difference that another adjustment has made wrong meanwhile, which takes another pass. */
-    private void restate(Piece piece) throws TooLarge {
+    private void restate(Piece piece) {
         for (int pass = 0; pass < MAX_PASSES; pass++) {
             RemoteAdjustments.Cut cut = adjustments.cut().join();
             List<AdjustmentBlock> wanted = differences(piece, cut);
@@ -179,27 +198,33 @@ final class Restatement {
         throw new Problem(503, "other adjustments of these windows keep arriving");
     }
 
-    private List<AdjustmentBlock> differences(Piece piece, RemoteAdjustments.Cut cut) throws TooLarge {
+    private List<AdjustmentBlock> differences(Piece piece, RemoteAdjustments.Cut cut) {
         Map<Window, List<AdjustmentBlock>> earlier = adjustmentsOf(piece, 0, cut.newest());
         WindowTables again = computeAgain(piece, cut);
         List<AdjustmentBlock> found = new ArrayList<>();
-        for (Window window : windowsOf(piece.span)) {
-            RowTable adjusted = new RowTable();
-            adjusted.addAll(requireSealed(read(window, new Selection(null, piece.buckets)))
-                    .totals()
-                    .rows()
-                    .block());
-            earlier.getOrDefault(window, List.of()).forEach(block -> adjusted.addAll(block.rows()));
-            found.addAll(AdjustmentBlock.restated(window, version, adjusted, again.of(window)));
-            if (found.stream().mapToLong(AdjustmentBlock::bytes).sum() > node.maxBytes) {
-                throw new TooLarge();
+        long bytes = 0;
+        for (long sizeS : settings.windowsS()) {
+            List<Window> windows = within(piece.span, sizeS).toList();
+            Map<Integer, List<Bytes>> sealed = sealedRows(windows, new Selection(null, piece.buckets));
+            for (int i = 0; i < windows.size(); i++) {
+                Window window = windows.get(i);
+                RowTable adjusted = new RowTable();
+                sealed.getOrDefault(i, List.of()).forEach(adjusted::addAll);
+                earlier.getOrDefault(window, List.of()).forEach(block -> adjusted.addAll(block.rows()));
+                for (AdjustmentBlock block : AdjustmentBlock.restated(window, version, adjusted, again.of(window))) {
+                    found.add(block);
+                    bytes += block.bytes();
+                }
+                if (bytes > node.maxBytes) {
+                    throw new RowSink.TooLarge();
+                }
             }
         }
         return found;
     }
 
     /** With just the backfilled events that the cut's adjustments hold, so that both sides count the same events. */
-    private WindowTables computeAgain(Piece piece, RemoteAdjustments.Cut cut) throws TooLarge {
+    private WindowTables computeAgain(Piece piece, RemoteAdjustments.Cut cut) {
         List<Replay> replays = IntStream.range(0, settings.logs())
                 .mapToObj(partition -> new Replay(
                         partition,
@@ -212,13 +237,12 @@ final class Restatement {
                 .toList();
         WindowTables again = new WindowTables(settings.smallestS());
         if (!node.replays.run(replays, again).join()) {
-            throw new TooLarge();
+            throw new RowSink.TooLarge();
         }
         return again;
     }
 
-    private Map<Window, List<AdjustmentBlock>> adjustmentsOf(Piece piece, long afterPosition, long throughPosition)
-            throws TooLarge {
+    private Map<Window, List<AdjustmentBlock>> adjustmentsOf(Piece piece, long afterPosition, long throughPosition) {
         List<AdjustmentBlock> found = new ArrayList<>();
         for (long sizeS : settings.windowsS()) {
             RemoteAdjustments.Span span = new RemoteAdjustments.Span(
@@ -227,18 +251,21 @@ final class Restatement {
                     new Selection(null, piece.buckets),
                     afterPosition,
                     throughPosition);
-            found.addAll(adjustments.blocks(span).join().orElseThrow(TooLarge::new));
+            found.addAll(adjustments.blocks(span).join().orElseThrow(RowSink.TooLarge::new));
         }
         return found.stream().collect(Collectors.groupingBy(AdjustmentBlock::window));
     }
 
     /** Returns those that the ledger now has. */
-    private List<AdjustmentBlock> record(Piece piece, List<AdjustmentBlock> wanted, long seenPosition) throws TooLarge {
+    private List<AdjustmentBlock> record(Piece piece, List<AdjustmentBlock> wanted, long seenPosition) {
         hasOffered = true;
         AdjustmentSlice.Basis basis = AdjustmentSlice.Basis.restating(seenPosition);
-        AdjustmentSlice.cut(
-                        basis, ThreadLocalRandom.current().nextLong(), wanted, Bytes.EMPTY, AdjustmentSlice.MAX_BYTES)
-                .forEach(slice -> adjustments.offer(slice).join());
+        for (int from = 0; from < wanted.size(); from += BLOCKS_AT_ONCE) {
+            List<AdjustmentBlock> some = wanted.subList(from, Math.min(wanted.size(), from + BLOCKS_AT_ONCE));
+            AdjustmentSlice.cut(
+                            basis, ThreadLocalRandom.current().nextLong(), some, Bytes.EMPTY, AdjustmentSlice.MAX_BYTES)
+                    .forEach(slice -> adjustments.offer(slice).join());
+        }
         Map<Window, List<AdjustmentBlock>> later = adjustmentsOf(piece, seenPosition, Long.MAX_VALUE);
         return wanted.stream()
                 .filter(block ->
