@@ -18,7 +18,7 @@ public interface IdentityLookup {
     Search find(Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished);
 
     /**
-     * Follows {@link #find}. It takes the identities in order, and marks those that are claimed as found too. One that is
+     * Directly follows a {@link #find} that has answered. It takes the identities in order, and marks those that are claimed as found too. One that is
      * not found, and is {@code wanted}, is claimed: the leader has accepted it, and will {@link IdentityStore#add} it once
      * it is applied.
      */

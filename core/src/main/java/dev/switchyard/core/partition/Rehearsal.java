@@ -29,7 +29,11 @@ public final class Rehearsal {
         @Override
         public @Nullable Search find(
                 Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
-            Search unused = store.find(identities, timesNanos, found, null);
+            for (Search search = store.find(identities, timesNanos, found, null);
+                    search != null;
+                    search = store.find(identities, timesNanos, found, search)) {
+                search.run();
+            }
             return null;
         }
 

@@ -4,6 +4,7 @@ import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.EventFormat;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds identities in a store. It does a few reads itself, and hands many, or any of old files, to another thread. */
@@ -39,13 +40,20 @@ final class Finder {
             searchedSerial = finished.throughSerial();
         }
         FileSearch search = new FileSearch(identities.size(), volumes.serial(), volumes.retirements());
-        screen(identities, found);
+        List<Volume> old = onDiskFor(identities, timesNanos, found, searchedSerial);
+        screen(identities, found, old.isEmpty());
         probe(identities, searchedSerial, search);
         int fromMemory = search.size();
-        planOnDisk(identities, timesNanos, found, searchedSerial, search);
+        for (Volume volume : old) {
+            for (int i = 0; i < identities.size(); i++) {
+                if (mayHold(volume, timesNanos[i], found[i])) {
+                    search.add(volume, identities, i);
+                }
+            }
+        }
         boolean many =
                 searchedSerial < 0 && fromMemory > Math.max(PROMPT_READS, identities.size() / EVENTS_PER_PROMPT_READ);
-        if (many || search.size() > fromMemory) {
+        if (many || !old.isEmpty()) {
             // A search stands alone, so one that a volume has outrun by leaving memory starts again.
             return searchedSerial < 0 ? search : find(identities, timesNanos, found, null);
         }
@@ -57,15 +65,16 @@ final class Finder {
     }
 
     /** Finds those of the open segment, and leaves as suspects the others that may be in memory. */
-    private void screen(Fingerprints identities, boolean[] found) {
-        places = places.length < identities.size() ? new int[2 * identities.size()] : places;
-        int count = screening.suspects(identities, places);
+    private void screen(Fingerprints identities, boolean[] found, boolean beforeClaims) {
+        int count = screening.suspect(identities, beforeClaims);
+        int[] screened = screening.places();
+        places = places.length < count ? new int[2 * count] : places;
         suspects.clear();
         for (int k = 0; k < count; k++) {
             if (k % PREFETCHED == 0) {
-                open.prefetch(identities, places, k, Math.min(count, k + PREFETCHED));
+                open.prefetch(identities, screened, k, Math.min(count, k + PREFETCHED));
             }
-            int i = places[k];
+            int i = screened[k];
             found[i] = found[i] || open.contains(identities.high(i), (int) identities.low(i));
             if (!found[i]) {
                 places[suspects.size()] = i;
@@ -92,11 +101,10 @@ final class Finder {
         });
     }
 
-    /** Oldest first, since most events are accepted just after their time. */
-    private void planOnDisk(
-            Fingerprints identities, long[] timesNanos, boolean[] found, long searchedSerial, FileSearch search) {
+    /** The volumes on disk that must be searched. Oldest first, since most events are accepted just after their time. */
+    private List<Volume> onDiskFor(Fingerprints identities, long[] timesNanos, boolean[] found, long searchedSerial) {
         if (volumes.onDisk().isEmpty()) {
-            return;
+            return List.of();
         }
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
@@ -106,17 +114,18 @@ final class Finder {
         }
         EventTimes asked = new EventTimes(seconds(earliest), seconds(latest));
         if (!volumes.timesOnDisk().overlaps(asked)) {
-            return;
+            return List.of();
         }
-        for (Volume volume : volumes.onDisk()) {
-            if (volume.times().overlaps(asked) && volume.last().serial() > searchedSerial) {
-                for (int i = 0; i < identities.size(); i++) {
-                    if (!found[i] && volume.times().includes(seconds(timesNanos[i]))) {
-                        search.add(volume, identities, i);
-                    }
-                }
-            }
-        }
+        return volumes.onDisk().stream()
+                .filter(volume ->
+                        volume.times().overlaps(asked) && volume.last().serial() > searchedSerial)
+                .filter(volume ->
+                        IntStream.range(0, identities.size()).anyMatch(i -> mayHold(volume, timesNanos[i], found[i])))
+                .toList();
+    }
+
+    private static boolean mayHold(Volume volume, long timeNanos, boolean found) {
+        return !found && volume.times().includes(seconds(timeNanos));
     }
 
     private static long seconds(long nanos) {

@@ -71,21 +71,17 @@ final class Screen implements AutoCloseable {
 
     void addAll(Fingerprints identities) {
         for (int i = 0; i < identities.size(); i++) {
-            add(identities.high(i), (int) identities.low(i));
+            entries += lacked(identities.high(i), (int) identities.low(i), -1);
         }
     }
 
-    void add(long high, int low) {
-        long line = line(high);
-        long first = firstWord(line, high);
-        long second = secondWord(line, high);
-        UNSAFE.putLong(first, UNSAFE.getLong(first) | threeBits(low));
-        UNSAFE.putLong(second, UNSAFE.getLong(second) | threeBits((int) high));
-        entries++;
-    }
-
-    /** Lists the places of the identities that may have been added, and returns how many they are. */
-    int suspects(Fingerprints identities, int[] places) {
+    /**
+     * Lists the places of the identities that may have been added, and returns how many they are.
+     *
+     * @param adds whether it adds each in turn, which costs nothing while its line is at hand
+     */
+    int suspects(Fingerprints identities, int[] places, boolean adds) {
+        long mask = adds ? -1 : 0;
         int count = 0;
         for (int from = 0; from < identities.size(); from += BATCH) {
             int until = Math.min(identities.size(), from + BATCH);
@@ -96,17 +92,26 @@ final class Screen implements AutoCloseable {
             touched = sum;
             for (int i = from; i < until; i++) {
                 places[count] = i;
-                count += mayHold(identities.high(i), (int) identities.low(i)) ? 1 : 0;
+                count += 1 - lacked(identities.high(i), (int) identities.low(i), mask);
             }
         }
+        entries += adds ? identities.size() - count : 0;
         return count;
     }
 
-    boolean mayHold(long high, int low) {
+    /** 1 if it lacked any of the identity's bits, and otherwise 0. It sets those that the mask allows. */
+    private int lacked(long high, int low, long mask) {
         long line = line(high);
-        long missing = (threeBits(low) & ~UNSAFE.getLong(firstWord(line, high)))
-                | (threeBits((int) high) & ~UNSAFE.getLong(secondWord(line, high)));
-        return missing == 0;
+        long first = firstWord(line, high);
+        long second = secondWord(line, high);
+        long firstBits = UNSAFE.getLong(first);
+        long secondBits = UNSAFE.getLong(second);
+        long firstLacking = threeBits(low) & ~firstBits;
+        long secondLacking = threeBits((int) high) & ~secondBits;
+        UNSAFE.putLong(first, firstBits | (firstLacking & mask));
+        UNSAFE.putLong(second, secondBits | (secondLacking & mask));
+        long lacking = firstLacking | secondLacking;
+        return (int) ((lacking | -lacking) >>> -1);
     }
 
     private long line(long high) {

@@ -19,6 +19,9 @@ final class Screening implements AutoCloseable {
     private final OpenSegment open;
     private @Nullable Screen screen;
     private boolean leading;
+    private int[] places = new int[0];
+    private int suspects;
+    private boolean mayClaim;
 
     Screening(Volumes volumes, OpenSegment open) {
         this.volumes = volumes;
@@ -29,31 +32,47 @@ final class Screening implements AutoCloseable {
         return screen == null ? 0 : screen.memoryBytes();
     }
 
-    /** Lists the places of the identities that may be in memory, and returns how many they are. */
-    int suspects(Fingerprints identities, int[] places) {
+    /**
+     * Works out which identities of a run may be in memory, and returns how many they are.
+     *
+     * @param beforeClaims whether {@link #claim} may follow. The screen then takes in the whole run, since one that holds
+     *     too much is only slower.
+     */
+    int suspect(Fingerprints identities, boolean beforeClaims) {
+        places = places.length < identities.size() ? new int[2 * identities.size()] : places;
         if (screen != null) {
-            return screen.suspects(identities, places);
+            suspects = screen.suspects(identities, places, beforeClaims);
+        } else {
+            suspects = identities.size();
+            for (int i = 0; i < suspects; i++) {
+                places[i] = i;
+            }
         }
-        for (int i = 0; i < identities.size(); i++) {
-            places[i] = i;
-        }
-        return identities.size();
+        mayClaim = beforeClaims;
+        return suspects;
     }
 
-    /** A claim enters the screen while the look-up's line is still in the cache. */
+    /** Where each suspect is in the run, in order. */
+    int[] places() {
+        return places;
+    }
+
+    /** An identity that comes twice in a run is a suspect the second time. */
     void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {
-        Screen current = screen;
+        if (!mayClaim) {
+            throw new IllegalStateException("a claim must follow a look-up that has answered");
+        }
+        mayClaim = false;
         int before = open.claimed();
-        for (int i = 0; i < identities.size(); i++) {
+        for (int i = 0, next = 0; i < identities.size(); i++) {
             long high = identities.high(i);
             int low = (int) identities.low(i);
-            // The look-up has seen all but this run's own claims.
-            found[i] = found[i] || ((current == null || current.mayHold(high, low)) && open.contains(high, low));
+            if (next < suspects && places[next] == i) {
+                next++;
+                found[i] = found[i] || open.contains(high, low);
+            }
             if (wanted[i] && !found[i]) {
                 open.claim(high, low);
-                if (current != null) {
-                    current.add(high, low);
-                }
             }
         }
         leading |= open.claimed() > before;
@@ -103,5 +122,6 @@ final class Screening implements AutoCloseable {
             screen = null;
         }
         leading = false;
+        mayClaim = false;
     }
 }
