@@ -35,6 +35,7 @@ public final class ClientBuilder {
     private Duration giveUpAfter = Duration.ofMinutes(5);
     private Duration connectTimeout = Duration.ofSeconds(10);
     private boolean backfill;
+    private boolean waitForStalledLogs;
 
     ClientBuilder() {}
 
@@ -93,6 +94,15 @@ public final class ClientBuilder {
         return this;
     }
 
+    /**
+     * By default, when memory is full, the events of a log that has not answered for 5 seconds end as {@code UNKNOWN}, so
+     * that other logs' events go on. With true, {@code send} blocks instead, which suits a source that can wait.
+     */
+    public ClientBuilder waitForStalledLogs(boolean enabled) {
+        waitForStalledLogs = enabled;
+        return this;
+    }
+
     /** How long {@link #connect} tries. The default is 10 seconds. */
     public ClientBuilder connectTimeout(Duration duration) {
         connectTimeout = positive("connectTimeout", duration);
@@ -128,8 +138,17 @@ public final class ClientBuilder {
             directory.learn(layout);
             RoutingPolicy policy = RoutingPolicy.forClient(giveUpAfter);
             Carrier carrier = new RpcCarrier(rpc, backfill ? IngestProtocol.BACKFILL : IngestProtocol.SUBMIT);
-            EventRouter router = new EventRouter(layout.partitioner(), directory, carrier, policy);
-            return new RoutingClient(router, memoryBytes, disconnect);
+            EventRouter router = new EventRouter(
+                    layout.partitioner(),
+                    directory,
+                    carrier,
+                    policy,
+                    network.loops().next());
+            MemoryBudget budget = new MemoryBudget(memoryBytes);
+            if (!waitForStalledLogs) {
+                router.shedStalledWhen(budget::isAwaited);
+            }
+            return new RoutingClient(router, budget, disconnect);
         } catch (RuntimeException e) {
             disconnect.run();
             throw e;

@@ -21,6 +21,10 @@ final class MemoryBudget {
         return needed;
     }
 
+    boolean isAwaited() {
+        return free.hasQueuedThreads();
+    }
+
     void release(int taken) {
         free.release(taken);
     }

@@ -31,10 +31,10 @@ final class RoutingClient implements SwitchyardClient {
     private final ExecutorService callbacks;
     private volatile @Nullable Thread callbackThread;
 
-    RoutingClient(EventRouter router, long memoryBytes, Runnable disconnect) {
+    RoutingClient(EventRouter router, MemoryBudget budget, Runnable disconnect) {
         this.router = router;
         this.disconnect = disconnect;
-        budget = new MemoryBudget(memoryBytes);
+        this.budget = budget;
         ThreadFactory threads = new DefaultThreadFactory("switchyard-results", true);
         // The thread ends by itself when idle, so that a result that comes during close still finds one.
         callbacks = new ThreadPoolExecutor(0, 1, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> {

@@ -1,14 +1,14 @@
 package dev.switchyard.routing;
 
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Verdict;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
-/** Events of one partition, gathered from any number of deliveries, that are sent and answered together. */
+/** Events of one log, gathered from any number of deliveries, that are sent and answered together. */
 final class Chunk {
     /** Small enough to be an ordinary allocation under G1. */
     static final int MAX_BYTES = 256 * 1024;
@@ -17,27 +17,39 @@ final class Chunk {
     final long createdMs;
     boolean inDoubt;
 
-    private final Encoder events;
     private final List<Piece> pieces = new ArrayList<>();
+    private byte[] array;
+    private int size;
     private int count;
 
     /** Slots of a delivery that follow one another. */
     private record Piece(Delivery delivery, int slot, int count) {}
 
-    Chunk(long sequence, long createdMs, int capacity) {
+    Chunk(long sequence, long createdMs, byte[] array) {
         this.sequence = sequence;
         this.createdMs = createdMs;
-        events = new Encoder(capacity);
+        this.array = array;
     }
 
-    void add(Delivery delivery, int slot, int slots, byte[] array, int offset, int length) {
-        events.putRaw(array, offset, length);
-        count += slots;
+    /** Copies in the events of some slots. */
+    void add(Split split, int from, int to) {
+        int at = append(split.delivery, from, to - from, split.offsets[to] - split.offsets[from]);
+        split.copy(from, to, array, at);
+    }
+
+    /** Returns where the events' bytes belong. */
+    private int append(Delivery delivery, int slot, int slots, int bytes) {
+        if (size + bytes > array.length) {
+            array = Arrays.copyOf(array, Math.max(size + bytes, Math.min(MAX_BYTES, 2 * array.length)));
+        }
         pieces.add(new Piece(delivery, slot, slots));
+        count += slots;
+        size += bytes;
+        return size - bytes;
     }
 
     int size() {
-        return events.size();
+        return size;
     }
 
     int count() {
@@ -45,7 +57,7 @@ final class Chunk {
     }
 
     Bytes bytes() {
-        return events.bytes();
+        return new Bytes(array, 0, size);
     }
 
     /** Passes on what the node said of single events, by their place here. Call it before they are settled. */
@@ -73,7 +85,7 @@ final class Chunk {
 
     /** Gives the events their verdicts, except the unknown ones, which it returns in a chunk of their own. */
     Chunk settleKnown(byte[] codes, long loggedAtS) {
-        Chunk rest = new Chunk(sequence, createdMs, 0);
+        Chunk rest = new Chunk(sequence, createdMs, new byte[0]);
         rest.inDoubt = true;
         EventReader reader = new EventReader(bytes());
         int position = 0;
@@ -81,7 +93,8 @@ final class Chunk {
             for (int slot = piece.slot; slot < piece.slot + piece.count; slot++, position++) {
                 reader.next();
                 if (codes[position] == Verdict.UNKNOWN.code()) {
-                    rest.add(piece.delivery, slot, 1, reader.array(), reader.offset(), reader.length());
+                    int at = rest.append(piece.delivery, slot, 1, reader.length());
+                    System.arraycopy(array, reader.offset(), rest.array, at, reader.length());
                 } else {
                     piece.delivery.record(slot, 1, codes, position, loggedAtS);
                     settle(piece.delivery, slot, 1);

@@ -7,26 +7,25 @@ import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.routing.LogQueue.Flight;
 import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Loops;
+import dev.switchyard.transport.TaskLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes events to their partitions' leaders. The submitting thread sorts a run by partition, and touches no
- * partition's state. The router's own thread works in rounds: each sends what has arrived since the last, as one request
- * for each node.
+ * Takes events to their logs' leaders. The submitting thread copies each event once, into its log's open chunk. An event
+ * loop works in rounds: each sends what has gathered since the last, as one request for each node. The router's monitor
+ * guards the queues.
  */
 public final class EventRouter implements AutoCloseable {
     private static final int MAX_REQUEST_BYTES = 2 << 20;
@@ -35,33 +34,41 @@ public final class EventRouter implements AutoCloseable {
     // submissions can raise the rate of requests much above 1,000 a second.
     private static final long GAP_PER_REQUEST_MICROS = 1_000;
     private static final long GAP_PER_RUN_MICROS = 100;
-    private static final long MIN_GAP_MICROS = 10_000;
+    private static final long MIN_GAP_MICROS = Long.getLong("switchyard.gap", 7_500);
     private static final long MAX_GAP_MICROS = 100_000;
 
     private final Partitioner partitioner;
     private final Leaders leaders;
     private final Carrier carrier;
     private final RoutingPolicy policy;
-    private final List<LogQueue> routes;
-    private final Queue<Split> arrivals = new ConcurrentLinkedQueue<>();
+    private final ScheduledExecutorService loop;
+    private final List<LogQueue> queues;
     private final AtomicLong heldBytes = new AtomicLong();
-    private final AtomicBoolean running = new AtomicBoolean();
-    private final ScheduledExecutorService loop = Loops.start("router");
-    private volatile boolean closed;
+    private final Runnable round = TaskLoop.guarded(this::round);
+    private BooleanSupplier senderWaits = () -> false;
+    private boolean running;
+    private boolean closed;
 
-    public EventRouter(Partitioner partitioner, Leaders leaders, Carrier carrier, RoutingPolicy policy) {
+    /** @param loop best the one that the carrier's sockets use */
+    public EventRouter(
+            Partitioner partitioner,
+            Leaders leaders,
+            Carrier carrier,
+            RoutingPolicy policy,
+            ScheduledExecutorService loop) {
+        this.partitioner = partitioner;
         this.leaders = leaders;
         this.carrier = carrier;
         this.policy = policy;
-        this.partitioner = partitioner;
-        routes = IntStream.range(0, partitioner.logs())
-                .mapToObj(partition -> new LogQueue(partition, policy, heldBytes))
+        this.loop = loop;
+        queues = IntStream.range(0, partitioner.logs())
+                .mapToObj(log -> new LogQueue(log, policy, heldBytes))
                 .toList();
     }
 
     /**
-     * Copies the events and returns without blocking. The future always completes normally, mostly on the router's
-     * thread.
+     * Copies the events and returns without waiting. The future always completes normally, mostly on the router's loop and
+     * under its monitor, so move on from there before doing any work.
      *
      * @param size how many results there are: the run's events and the refused ones
      * @param refused by index, the results that are invalid already and have no event in the run
@@ -71,9 +78,14 @@ public final class EventRouter implements AutoCloseable {
         if (heldBytes.get() >= policy.maxBytes()) {
             delivery.refuse(Setback.OVERLOADED);
         } else {
-            enqueue(new Split(run, delivery, partitioner, routes.size()));
+            enqueue(new Split(run, delivery, partitioner, queues.size()));
         }
         return delivery.done;
+    }
+
+    /** From now on, a stalled log's events end as unknown whenever a sender waits for the memory that they hold. */
+    public synchronized void shedStalledWhen(BooleanSupplier waitsForMemory) {
+        senderWaits = waitsForMemory;
     }
 
     /** The bytes of the events that await a verdict. */
@@ -83,59 +95,35 @@ public final class EventRouter implements AutoCloseable {
 
     /** Answers unknown for whatever has no verdict, now and from now on. */
     @Override
-    public void close() {
-        loop.execute(() -> {
-            closed = true;
-            refuseArrivals();
-            routes.forEach(LogQueue::close);
-            loop.shutdown();
-        });
+    public synchronized void close() {
+        closed = true;
+        giveUpOnAll();
     }
 
-    private void enqueue(Split split) {
-        if (split.shares() == 0) {
-            split.delivery.settle(0);
+    private synchronized void giveUpOnAll() {
+        queues.forEach(queue -> queue.giveUpOnAll(Setback.CLOSED));
+    }
+
+    private synchronized void enqueue(Split split) {
+        if (closed || split.shares() == 0) {
+            split.delivery.refuse(Setback.CLOSED);
             return;
         }
-        heldBytes.addAndGet(split.array.length);
-        arrivals.add(split);
-        if (closed) {
-            refuseArrivals();
-        } else {
-            wake();
+        long nowMs = Loops.nowMs();
+        for (int share = 0; share < split.shares(); share++) {
+            queues.get(split.partition(share)).intake.add(split, share, nowMs);
         }
-    }
-
-    private void refuseArrivals() {
-        for (Split split = arrivals.poll(); split != null; split = arrivals.poll()) {
-            heldBytes.addAndGet(-split.array.length);
-            split.delivery.refuse(Setback.CLOSED);
-        }
-    }
-
-    private void takeArrivals(long nowMs) {
-        for (Split split = arrivals.poll(); split != null; split = arrivals.poll()) {
-            for (int share = 0; share < split.shares(); share++) {
-                routes.get(split.partition(share)).intake.add(split, share, nowMs);
-            }
-        }
-    }
-
-    private void wake() {
-        if (heldBytes.get() > 0 && !running.get() && running.compareAndSet(false, true)) {
-            loop.execute(this::round);
+        if (!running) {
+            running = true;
+            loop.execute(round);
         }
     }
 
     private void round() {
-        if (closed) {
+        if (stopsIfIdle()) {
             return;
         }
-        if (heldBytes.get() == 0) {
-            running.set(false);
-            wake();
-            return;
-        }
+        long beganNs = System.nanoTime();
         long gapMicros = 0;
         try {
             for (Map.Entry<String, List<Flight>> node : departures().entrySet()) {
@@ -144,26 +132,42 @@ public final class EventRouter implements AutoCloseable {
                         + GAP_PER_RUN_MICROS * node.getValue().size();
             }
         } catch (RuntimeException bug) {
-            routes.forEach(LogQueue::close); // Whatever they hold is answered unknown, and nobody waits for ever.
+            giveUpOnAll(); // Nobody waits for ever.
             throw bug;
         } finally {
-            loop.schedule(
-                    this::round, Math.max(MIN_GAP_MICROS, Math.min(MAX_GAP_MICROS, gapMicros)), TimeUnit.MICROSECONDS);
+            long gapNs = 1_000 * Math.max(MIN_GAP_MICROS, Math.min(MAX_GAP_MICROS, gapMicros));
+            loop.schedule(round, beganNs + gapNs - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 
-    private Map<String, List<Flight>> departures() {
+    private synchronized boolean stopsIfIdle() {
+        running = heldBytes.get() > 0;
+        return !running;
+    }
+
+    private synchronized Map<String, List<Flight>> departures() {
         long nowMs = Loops.nowMs();
-        takeArrivals(nowMs);
+        if (senderWaits.getAsBoolean()) {
+            shedStalled(nowMs);
+        }
         Map<String, List<Flight>> byNode = new HashMap<>();
         Consumer<Flight> gather = flight -> byNode.computeIfAbsent(flight.address, unused -> new ArrayList<>())
                 .add(flight);
-        for (LogQueue route : routes) {
-            if (!route.intake.isIdle()) {
-                route.advance(leaders.leader(route.group), nowMs, gather);
+        for (LogQueue queue : queues) {
+            if (!queue.intake.isIdle()) {
+                queue.advance(leaders.leader(queue.group), nowMs, gather);
             }
         }
         return byNode;
+    }
+
+    /** If no log answers, the room would help no event, and the sender does better to wait. */
+    private void shedStalled(long nowMs) {
+        if (queues.stream().anyMatch(queue -> queue.progress.answers(nowMs) && leaders.leader(queue.group) != null)) {
+            queues.stream()
+                    .filter(queue -> queue.progress.isStalled(nowMs))
+                    .forEach(queue -> queue.giveUpOnAll(Setback.STALLED));
+        }
     }
 
     private void sendAll(String address, List<Flight> flights) {
@@ -181,7 +185,7 @@ public final class EventRouter implements AutoCloseable {
 
     private void send(String address, List<Flight> flights) {
         List<Run> runs = flights.stream()
-                .map(flight -> new Run(flight.route.group.value(), flight.chunk.bytes()))
+                .map(flight -> new Run(flight.queue.group.value(), flight.chunk.bytes()))
                 .toList();
         List<CompletableFuture<Verdicts>> answers;
         try {
@@ -195,11 +199,11 @@ public final class EventRouter implements AutoCloseable {
         }
     }
 
-    private static void land(Flight flight, Verdicts verdicts, @Nullable Throwable failure) {
+    private synchronized void land(Flight flight, Verdicts verdicts, @Nullable Throwable failure) {
         if (failure == null) {
-            flight.route.answered(flight, verdicts, Loops.nowMs());
+            flight.queue.answered(flight, verdicts, Loops.nowMs());
         } else {
-            flight.route.failed(flight, Setback.of(Failures.of(failure)), Loops.nowMs());
+            flight.queue.failed(flight, Setback.of(Failures.of(failure)), Loops.nowMs());
         }
     }
 }

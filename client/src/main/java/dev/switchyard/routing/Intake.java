@@ -5,16 +5,20 @@ import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers one partition's events into chunks, and counts their bytes until they have verdicts. */
+/** Gathers one log's events into chunks, and counts their bytes until they have verdicts. */
 final class Intake {
     /** A chunk's events share one deadline, so one that cannot leave stops taking more. */
     private static final long MAX_OPEN_MS = 200;
 
     private static final int MIN_CAPACITY = 256;
+    private static final int MAX_SPARES = 16;
 
     private final AtomicLong routerBytes;
     private final long maxBytes;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
+    /** The arrays of answered chunks, newest first. Writing to new memory costs several times as much. */
+    private final Deque<byte[]> spares = new ArrayDeque<>();
+
     private long sequence;
     private int usualBytes;
     private long heldBytes;
@@ -24,21 +28,20 @@ final class Intake {
         this.maxBytes = maxBytes;
     }
 
-    /** Copies in a share, or leaves all of it unknown. The router's count of bytes has it already. A share that fits in one chunk is never cut, which a relay relies on. */
+    /** Copies in a share, or leaves all of it unknown. A share that fits in one chunk is never cut, which a relay relies on. */
     void add(Split split, int share, long nowMs) {
         int from = split.firstSlot(share);
         int end = split.endSlot(share);
         int bytes = split.offsets[end] - split.offsets[from];
         if (heldBytes >= maxBytes) {
-            routerBytes.addAndGet(-bytes);
             split.delivery.explain(Setback.OVERLOADED);
             split.delivery.settle(end - from);
             return;
         }
-        heldBytes += bytes;
+        hold(bytes);
         Chunk chunk = chunks.peekLast();
         if (chunk == null || nowMs - chunk.createdMs > MAX_OPEN_MS || chunk.size() + bytes > Chunk.MAX_BYTES) {
-            chunk = open(nowMs, Math.max(bytes, usualBytes + usualBytes / 4) + MIN_CAPACITY);
+            chunk = open(nowMs, Math.max(bytes, usualBytes));
         }
         while (from < end) {
             int to = split.endWithin(from, end, Chunk.MAX_BYTES - chunk.size());
@@ -47,14 +50,30 @@ final class Intake {
                 continue;
             }
             to = Math.max(to, from + 1);
-            int offset = split.offsets[from];
-            chunk.add(split.delivery, from, to - from, split.array, offset, split.offsets[to] - offset);
+            chunk.add(split, from, to);
             from = to;
         }
     }
 
-    private Chunk open(long nowMs, int capacity) {
-        Chunk chunk = new Chunk(sequence++, nowMs, Math.min(capacity, Chunk.MAX_BYTES));
+    /** Takes back the memory of a chunk that nobody reads any more. */
+    void reuse(Chunk answered) {
+        byte[] array = answered.bytes().array();
+        if (heldBytes == 0) {
+            spares.clear();
+        }
+        if (spares.size() < MAX_SPARES && array.length <= 2 * Chunk.MAX_BYTES) {
+            spares.push(array);
+        }
+    }
+
+    private Chunk open(long nowMs, int expectedBytes) {
+        int capacity = Math.min(Chunk.MAX_BYTES, 2 * expectedBytes + MIN_CAPACITY);
+        byte[] spare = spares.poll();
+        // One that is far too large would hold memory that no limit counts.
+        if (spare == null || spare.length < Math.min(capacity, expectedBytes) || spare.length > 8 * capacity) {
+            spare = new byte[capacity];
+        }
+        Chunk chunk = new Chunk(sequence++, nowMs, spare);
         chunks.add(chunk);
         return chunk;
     }

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's chunks from intake to verdict: what is in flight, and what is sent again when. One thread owns it. */
+/** One log's chunks from intake to verdict: what is in flight, and what is sent again when. */
 final class LogQueue {
     /** A leader that hands over in good order still answers what it holds. */
     private static final long HANDOVER_GRACE_MS = 100;
@@ -35,6 +35,7 @@ final class LogQueue {
 
     final GroupId group;
     final Intake intake;
+    final LogProgress progress = new LogProgress();
 
     private final RoutingPolicy policy;
     private final Set<Flight> flights = new LinkedHashSet<>();
@@ -49,14 +50,14 @@ final class LogQueue {
 
     /** One attempt. Each is equal only to itself, so the answer to an abandoned one is ignored. */
     static final class Flight {
-        final LogQueue route;
+        final LogQueue queue;
         final Chunk chunk;
         final String address;
         final long sentMs;
 
-        Flight(LogQueue route, Chunk chunk, String address, long sentMs) {
+        Flight(LogQueue queue, Chunk chunk, String address, long sentMs) {
             this.sentMs = sentMs;
-            this.route = route;
+            this.queue = queue;
             this.chunk = chunk;
             this.address = address;
         }
@@ -64,14 +65,15 @@ final class LogQueue {
 
     private record Resting(Chunk chunk, long untilMs) {}
 
-    LogQueue(int partition, RoutingPolicy policy, AtomicLong routerBytes) {
+    LogQueue(int log, RoutingPolicy policy, AtomicLong routerBytes) {
         this.policy = policy;
-        group = GroupId.partition(partition);
+        group = GroupId.partition(log);
         intake = new Intake(routerBytes, policy.maxPartitionBytes());
     }
 
     /** Gives up on what is overdue, takes back what an old leader holds, and hands out what can leave now. */
     void advance(@Nullable String newestLeader, long nowMs, Consumer<Flight> departures) {
+        progress.waits(nowMs);
         if (newestLeader != null && !newestLeader.equals(leader)) {
             leader = newestLeader;
             leaderSinceMs = nowMs;
@@ -127,11 +129,11 @@ final class LogQueue {
         }
     }
 
-    void close() {
+    void giveUpOnAll(Setback setback) {
         recall(flight -> true);
         resting.forEach(rest -> again.add(rest.chunk));
         resting.clear();
-        giveUpOnWaiting(Long.MAX_VALUE, Setback.CLOSED);
+        giveUpOnWaiting(Long.MAX_VALUE, setback);
     }
 
     private void depart(String address, long nowMs, Consumer<Flight> departures) {
@@ -161,6 +163,7 @@ final class LogQueue {
         if (!land(flight)) {
             return;
         }
+        progress.judged(nowMs);
         pauseMs = 0;
         // If events run out of time behind a leader that answers, it cannot keep up.
         lastSetback = Setback.OVERLOADED;
@@ -172,6 +175,10 @@ final class LogQueue {
             resting.add(new Resting(rest, nowMs + UNJUDGED_PAUSE_MS));
         } else {
             chunk.settle(codes, loggedAtS);
+        }
+        // An attempt that was given up may still be read by whoever has it.
+        if (!chunk.inDoubt) {
+            intake.reuse(chunk);
         }
     }
 

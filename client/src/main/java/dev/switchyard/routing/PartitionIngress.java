@@ -9,7 +9,8 @@ import java.util.concurrent.CompletableFuture;
 public interface PartitionIngress {
     /**
      * Judges a run of events that all belong to one partition, of at most {@link EventFormat#MAX_RUN_BYTES}. The future
-     * always completes normally, within a few seconds.
+     * always completes normally, within a few seconds. Once it completes as {@code JUDGED}, the caller may use the
+     * events' array again, so keep no slice of it past then.
      */
     CompletableFuture<Verdicts> submit(int partition, Bytes events);
 }

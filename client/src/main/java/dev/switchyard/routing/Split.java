@@ -7,13 +7,15 @@ import dev.switchyard.protocol.Partitioner;
 import java.util.Arrays;
 
 /**
- * A copy of a run with each partition's events together, in their order. An event's place in it is its <em>slot</em>,
- * and a partition's events are a <em>share</em>.
+ * The order of a run's events with each log's together. An event's place in that order is its <em>slot</em>, and a log's
+ * events are a <em>share</em>. It reads the run's array, so it ends with the call that lent that.
  */
 final class Split {
     final Delivery delivery;
-    final byte[] array;
-    /** Slot {@code i} lies from {@code offsets[i]} to {@code offsets[i + 1]}. */
+    private final byte[] array;
+    /** Where each slot's event begins in the run. */
+    private final int[] sources;
+    /** End to end, slot {@code i} would lie from {@code offsets[i]} to {@code offsets[i + 1]}. */
     final int[] offsets;
 
     private final int[] partitions;
@@ -32,11 +34,20 @@ final class Split {
         findShares(run, partitioner, new short[partitionCount], slots, lengths);
         offsets = new int[count + 1];
         giveSlots(slots, lengths);
-        array = new byte[run.length()];
+        array = run.array();
+        sources = new int[count];
         for (int event = 0, from = run.offset(); event < count; from += lengths[event++]) {
-            System.arraycopy(run.array(), from, array, offsets[slots[event]], lengths[event]);
+            sources[slots[event]] = from;
         }
         delivery.seat(slots);
+    }
+
+    /** Writes the events of these slots end to end. */
+    void copy(int from, int to, byte[] into, int at) {
+        int shift = at - offsets[from];
+        for (int slot = from; slot < to; slot++) {
+            System.arraycopy(array, sources[slot], into, offsets[slot] + shift, offsets[slot + 1] - offsets[slot]);
+        }
     }
 
     int shares() {

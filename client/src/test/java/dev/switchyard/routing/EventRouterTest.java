@@ -13,6 +13,7 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.transport.TaskLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,13 +30,14 @@ import org.junit.jupiter.api.Test;
 
 class EventRouterTest {
     private static final Bytes EVENT = event();
+    private static final TaskLoop LOOP = new TaskLoop("router");
 
     @Test
     void aPartitionWithoutALeaderFillsOnlyItsShareOfAGatewayAndEndsUnknown() {
         RoutingPolicy policy = RoutingPolicy.forGateway(Duration.ofHours(1), 40L * EVENT.length());
         List<CompletableFuture<BatchResult>> results;
         try (EventRouter router =
-                new EventRouter(new Partitioner(1, 1, 1), group -> null, (address, runs) -> List.of(), policy)) {
+                router(new Partitioner(1, 1, 1), group -> null, (address, runs) -> List.of(), policy)) {
             results = Stream.generate(() -> router.submit(EVENT, 1, Map.of()))
                     .limit(30)
                     .toList();
@@ -49,7 +51,7 @@ class EventRouterTest {
     void anEventThatNeverLeftIsUnknownButNotInDoubt() {
         RoutingPolicy policy = RoutingPolicy.forClient(Duration.ofMillis(50));
         try (EventRouter router =
-                new EventRouter(new Partitioner(1, 1, 1), group -> null, (address, runs) -> List.of(), policy)) {
+                router(new Partitioner(1, 1, 1), group -> null, (address, runs) -> List.of(), policy)) {
             assertThat(router.submit(EVENT, 1, Map.of()).join().get(0))
                     .isEqualTo(new SendResult(Verdict.UNKNOWN, null, false, Setback.NO_LEADER.message()));
         }
@@ -66,7 +68,7 @@ class EventRouterTest {
         };
         Verdicts accepted = new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {Verdict.ACCEPTED.code()});
         Carrier carrier = (address, runs) -> List.of(CompletableFuture.completedFuture(accepted));
-        try (EventRouter router = new EventRouter(
+        try (EventRouter router = router(
                 new Partitioner(1, 1, 1), leaders, carrier, RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 20))) {
             assertThat(router.submit(EVENT, 1, Map.of()).join().verdict(0)).isEqualTo(Verdict.UNKNOWN);
             broken.set(false);
@@ -78,7 +80,7 @@ class EventRouterTest {
     void anAnswerOfTheWrongLengthIsNotBelieved() {
         Verdicts tooMany = new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {1, 1});
         Carrier carrier = (address, runs) -> List.of(CompletableFuture.completedFuture(tooMany));
-        try (EventRouter router = new EventRouter(
+        try (EventRouter router = router(
                 new Partitioner(1, 1, 1),
                 group -> "a:1",
                 carrier,
@@ -100,7 +102,7 @@ class EventRouterTest {
             return runs.stream().map(run -> new CompletableFuture<Verdicts>()).toList();
         };
         RoutingPolicy policy = RoutingPolicy.forGateway(Duration.ofSeconds(2), 256 << 20);
-        try (EventRouter router = new EventRouter(new Partitioner(1, 1, 1), group -> "a:1", silent, policy)) {
+        try (EventRouter router = router(new Partitioner(1, 1, 1), group -> "a:1", silent, policy)) {
             router.submit(request.bytes(), count, Map.of()).join();
         }
         assertThat(unansweredBytes.get()).isBetween(1L, 6L << 20);
@@ -136,7 +138,7 @@ class EventRouterTest {
                 EventFormat.write(run, expected.get(event).code(), name, name, name, name, new Amount(), rest);
             }
         }
-        try (EventRouter router = new EventRouter(
+        try (EventRouter router = router(
                 new Partitioner(7, 7, 2),
                 group -> "a:1",
                 byTime,
@@ -199,6 +201,10 @@ class EventRouterTest {
         Stream.generate(() -> EVENT).limit(fit + 1).forEach(run::putRaw);
         offer(route, run.bytes(), fit + 1, 2_000, flights);
         assertThat(flights.stream().map(flight -> flight.chunk.count())).containsExactly(1, fit);
+    }
+
+    private static EventRouter router(Partitioner partitioner, Leaders leaders, Carrier carrier, RoutingPolicy policy) {
+        return new EventRouter(partitioner, leaders, carrier, policy, LOOP);
     }
 
     private static void offer(LogQueue route, Bytes run, int count, long nowMs, List<LogQueue.Flight> flights) {

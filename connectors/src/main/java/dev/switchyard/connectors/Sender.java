@@ -33,6 +33,7 @@ public final class Sender implements AutoCloseable {
                     .endpoints(cluster.endpoint())
                     .memoryBytes(MEMORY_BYTES)
                     .giveUpAfter(giveUpAfter)
+                    .waitForStalledLogs(true)
                     .backfill(backfill)
                     .connect();
         } catch (SwitchyardException e) {

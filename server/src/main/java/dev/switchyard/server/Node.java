@@ -18,6 +18,7 @@ import dev.switchyard.server.audit.RestateRoute;
 import dev.switchyard.server.control.ControlPlane;
 import dev.switchyard.server.control.Vitals;
 import dev.switchyard.server.http.Route;
+import dev.switchyard.server.http.SenderLoops;
 import dev.switchyard.server.ingest.Ingest;
 import dev.switchyard.server.ingest.LeaderCaller;
 import dev.switchyard.server.ingest.refused.LateBilling;
@@ -99,8 +100,10 @@ public final class Node implements AutoCloseable {
         MemoryBudget budget = MemoryBudget.ofHeap();
         NodeTls tls = config.tlsFolder() == null ? null : new NodeTls(config.tlsFolder());
         // Apart, so that a flood of clients cannot delay heartbeats.
-        Network peerNetwork = keep(new Network(Math.min(4, CORES)));
-        Network clientNetwork = keep(new Network(Math.min(8, CORES)));
+        Network peerNetwork =
+                keep(new Network(Integer.getInteger("switchyard.peerLoops", Math.min(4, CORES)), "peers"));
+        Network clientNetwork = keep(new Network(Math.min(8, CORES), "clients"));
+        SenderLoops senders = keep(new SenderLoops(Math.min(32, CORES)));
         Readers readers = keep(Readers.start("reads", Math.min(4, CORES + 1)));
 
         String secret = config.charter().peerSecret();
@@ -184,7 +187,8 @@ public final class Node implements AutoCloseable {
                 () -> host.replicas().values().stream().map(Replica::status).toList();
         Ingest ingest = keep(new Ingest(
                 config,
-                rpc,
+                senders.first(),
+                keep(new RpcClient(senders.first(), secret, tls == null ? null : tls.mutualClient())),
                 caller.leaders(),
                 control,
                 statuses,
@@ -226,7 +230,7 @@ public final class Node implements AutoCloseable {
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
         routes.add(new AdjustedRowsRoute(ledger, config.charter().settings()).route(reads));
-        keep(new HttpApi(clientNetwork.loops(), tls == null ? null : tls.server(), services, routes))
+        keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port);
     }
 

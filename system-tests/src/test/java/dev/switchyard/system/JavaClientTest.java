@@ -183,7 +183,12 @@ class JavaClientTest {
                     }));
             Settings settings = CLUSTER.settings();
             RoutingPolicy policy = RoutingPolicy.forClient(Duration.ofMinutes(1));
-            try (EventRouter router = new EventRouter(settings.partitioner(), wire.directory, losing, policy)) {
+            try (EventRouter router = new EventRouter(
+                    settings.partitioner(),
+                    wire.directory,
+                    losing,
+                    policy,
+                    wire.network.loops().next())) {
                 router.submit(event, 1, Map.of());
                 CLUSTER.local()
                         .kill(nodeAt(leader.orTimeout(1, TimeUnit.MINUTES).join()));

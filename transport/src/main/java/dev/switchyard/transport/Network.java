@@ -11,8 +11,17 @@ public final class Network implements AutoCloseable {
     private final EventLoopGroup loops;
 
     public Network(int threads) {
+        this(threads, "network");
+    }
+
+    /** One loop for so many of the machine's cores, and at most four. */
+    public static Network withOneLoopFor(int cores, String name) {
+        return new Network(Math.min(4, (Runtime.getRuntime().availableProcessors() + cores - 1) / cores), name);
+    }
+
+    public Network(int threads, String name) {
         loops = new MultiThreadIoEventLoopGroup(
-                threads, new DefaultThreadFactory("network", true), NioIoHandler.newFactory());
+                threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 
     public EventLoopGroup loops() {

@@ -11,6 +11,7 @@ import dev.switchyard.server.http.HttpLimits;
 import dev.switchyard.server.http.HttpPort;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.http.RouteTable;
+import dev.switchyard.server.http.SenderLoops;
 import dev.switchyard.server.http.StaticRoutes;
 import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ingest.InvalidEvents;
@@ -19,7 +20,6 @@ import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.Readers;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,11 +49,11 @@ public final class HttpApi implements AutoCloseable {
      * @param tls null for plain HTTP
      * @param moreRoutes those that other packages serve
      */
-    public HttpApi(EventLoopGroup loops, @Nullable SslContext tls, Services node, List<Route> moreRoutes) {
+    public HttpApi(SenderLoops loops, @Nullable SslContext tls, Services node, List<Route> moreRoutes) {
         this(loops, tls, node, moreRoutes, HttpLimits.defaults());
     }
 
-    HttpApi(EventLoopGroup loops, @Nullable SslContext tls, Services node, List<Route> moreRoutes, HttpLimits limits) {
+    HttpApi(SenderLoops loops, @Nullable SslContext tls, Services node, List<Route> moreRoutes, HttpLimits limits) {
         Readers renderers = node.reads().renderers();
         routes.add(new EventsRoute(
                         node.settings(),

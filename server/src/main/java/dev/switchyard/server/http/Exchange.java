@@ -4,12 +4,13 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.transport.Futures;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,7 +30,7 @@ final class Exchange {
     private final HttpRequest head;
     private RouteTable.@Nullable Match match;
     private @Nullable Problem refusal;
-    private byte[] body = Bytes.EMPTY.array();
+    private ByteBuf body = Unpooled.EMPTY_BUFFER;
     private long received;
     private int heldBytes;
     private boolean hopeless;
@@ -83,7 +84,7 @@ final class Exchange {
         if (refusal == null && match != null) {
             try {
                 reserve(match, received + length);
-                content.readBytes(body, (int) received, length);
+                body.writeBytes(content);
             } catch (Problem problem) {
                 refuse(problem);
             }
@@ -106,16 +107,22 @@ final class Exchange {
             if (refusal != null || match == null) {
                 throw Objects.requireNonNull(refusal);
             }
-            Request request = new Request(
-                    match.grant(), match.parameters(), head.headers(), new Bytes(body, 0, (int) received), network);
-            body = Bytes.EMPTY.array(); // Garbage as soon as the route has read it, and not only once it has answered.
+            Bytes whole = new Bytes(body.array(), body.arrayOffset(), body.writerIndex());
+            Request request = new Request(match.grant(), match.parameters(), head.headers(), whole, network);
             return match.route().handler().handle(request).exceptionally(Exchange::explain);
         } catch (Problem problem) {
             return CompletableFuture.completedFuture(problem.response());
         } catch (RuntimeException bug) {
             LOG.error("{} {} failed", head.method(), routePath(), bug);
             return CompletableFuture.completedFuture(new Problem(500, "the node's log has the cause").response());
+        } finally {
+            dropBody(); // As soon as the route has read it, and not only once it has answered.
         }
+    }
+
+    private void dropBody() {
+        body.release();
+        body = Unpooled.EMPTY_BUFFER;
     }
 
     void release() {
@@ -123,7 +130,7 @@ final class Exchange {
             match.route().bodies().bytes().give(heldBytes);
         }
         heldBytes = 0;
-        body = Bytes.EMPTY.array();
+        dropBody();
     }
 
     private static Response explain(Throwable failure) {
@@ -152,7 +159,12 @@ final class Exchange {
             int capacity = (int) Math.min(max, Math.max(needed, 2L * heldBytes));
             matched.route().bodies().takeOrRefuse(capacity - heldBytes);
             heldBytes = capacity;
-            body = Arrays.copyOf(body, capacity);
+            ByteBuf larger = sendsEvents() && capacity <= Route.LENT_BODY_BYTES
+                    ? PooledByteBufAllocator.DEFAULT.heapBuffer(capacity)
+                    : Unpooled.wrappedBuffer(new byte[capacity]).clear();
+            larger.writeBytes(body);
+            dropBody();
+            body = larger;
         }
     }
 

@@ -3,7 +3,6 @@ package dev.switchyard.server.http;
 import dev.switchyard.server.metrics.NodeMetrics;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
@@ -12,11 +11,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +34,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpLimits limits;
     private final ReadLimiter replies;
     private final NodeMetrics metrics;
-    private final EventLoopGroup ingestLoops;
+    private final SenderLoops senders;
+    private final int number;
     private final Deque<Object> waiting = new ArrayDeque<>(2);
 
     private @Nullable Exchange arriving;
     private boolean answering;
-    private boolean moved;
-    /** The watchdog stays on the first thread. */
+    private boolean justMoved;
+    /** Null until it sends events. */
+    private @Nullable SenderLoop home;
+    /** The port reads it from another thread. */
     private volatile long deadlineNs;
 
     HttpConnection(
@@ -48,26 +51,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             HttpLimits limits,
             ReadLimiter replies,
             NodeMetrics metrics,
-            EventLoopGroup ingestLoops) {
-        this.ingestLoops = ingestLoops;
+            SenderLoops senders,
+            int number) {
+        this.senders = senders;
+        this.number = number;
         this.router = router;
         this.limits = limits;
         this.replies = replies;
         this.metrics = metrics;
+        allow(limits.idle());
     }
 
-    @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-        allow(limits.idle());
-        long periodNs = limits.stall().toNanos() / 4;
-        Runnable check = () -> {
-            if (System.nanoTime() - deadlineNs > 0) {
-                context.close();
-            }
-        };
-        ScheduledFuture<?> watchdog =
-                context.executor().scheduleWithFixedDelay(check, periodNs, periodNs, TimeUnit.NANOSECONDS);
-        context.channel().closeFuture().addListener(closed -> watchdog.cancel(false));
+    /** Whether it has been idle or stalled for too long. */
+    boolean isOverdue(long nowNs) {
+        return nowNs - deadlineNs > 0;
     }
 
     @Override
@@ -96,11 +93,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void take(ChannelHandlerContext context, Object message) {
-        if (!moved && message instanceof HttpRequest head && head.uri().startsWith(Route.EVENTS_PATH)) {
-            waiting.addFirst(message);
-            moveToIngest(context);
-            return;
+        if (message instanceof HttpRequest head && head.uri().startsWith(Route.EVENTS_PATH) && !justMoved) {
+            SenderLoop wanted = senders.home(number);
+            if (wanted != home) {
+                waiting.addFirst(message);
+                move(context, wanted);
+                return;
+            }
         }
+        justMoved = false;
         try {
             allow(limits.stall());
             if (message instanceof HttpRequest head) {
@@ -127,11 +128,30 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         arriving = null;
         answering = true;
         allow(ANSWER_TIME);
-        exchange.answer(context.executor())
-                .thenAcceptAsync(response -> reply(context, exchange, response), context.executor());
+        countUnanswered(1);
+        EventExecutor loop = context.executor();
+        CompletableFuture<Response> answer = exchange.answer(loop);
+        // One that is ready waits for a task too, or pipelined requests would nest without end.
+        Executor when = answer.isDone() ? loop : task -> runOn(loop, task);
+        answer.thenAcceptAsync(response -> reply(context, exchange, response), when);
+    }
+
+    private static void runOn(EventExecutor loop, Runnable task) {
+        if (loop.inEventLoop()) {
+            task.run();
+        } else {
+            loop.execute(task);
+        }
+    }
+
+    private void countUnanswered(int change) {
+        if (home != null) {
+            home.countUnanswered(change);
+        }
     }
 
     private void reply(ChannelHandlerContext context, Exchange exchange, Response response) {
+        countUnanswered(-1);
         exchange.release();
         boolean keepAlive = !exchange.isHopeless() && HttpUtil.isKeepAlive(exchange.head());
         ReplyWriter writer = new ReplyWriter(context, exchange, response, replies, () -> allow(limits.stall()));
@@ -140,12 +160,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Before the body is read, so that a rush of new senders costs the first threads little more than handshakes. */
-    private void moveToIngest(ChannelHandlerContext context) {
-        moved = true;
+    private void move(ChannelHandlerContext context, SenderLoop to) {
+        home = to;
+        justMoved = true;
         answering = true;
         context.channel().config().setAutoRead(false);
         context.deregister()
-                .addListener(left -> ingestLoops.register(context.channel()).addListener(joined -> {
+                .addListener(left -> to.loop.register(context.channel()).addListener(joined -> {
                     if (joined.isSuccess()) {
                         next(context);
                     } else {

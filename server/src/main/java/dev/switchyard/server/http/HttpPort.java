@@ -8,7 +8,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -23,11 +22,12 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The listening socket and its connections. Each begins on threads of its own, and moves to the node's threads for ingest
+ * The listening socket and its connections. Each begins on threads of its own, and moves to the {@link SenderLoops}
  * once it begins to send events. So thousands of busy senders cannot keep an operator or a reader waiting.
  */
 public final class HttpPort implements AutoCloseable {
@@ -40,12 +40,13 @@ public final class HttpPort implements AutoCloseable {
     private static final int ACCEPTS_PER_TURN = 1024;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
-    private final Network front = new Network(Math.min(4, Runtime.getRuntime().availableProcessors()));
+    private final Network front = Network.withOneLoopFor(4, "http");
+    private final AtomicInteger accepted = new AtomicInteger();
     private final Map<EventLoop, HandshakeQueue> lobbies = new ConcurrentHashMap<>();
     private final ServerBootstrap bootstrap;
 
     public HttpPort(
-            EventLoopGroup loops,
+            SenderLoops senders,
             @Nullable SslContext tls,
             RouteTable router,
             HttpLimits limits,
@@ -61,7 +62,7 @@ public final class HttpPort implements AutoCloseable {
             }
             channel.pipeline()
                     .addLast(new HttpRequestDecoder(decoding), new HttpResponseEncoder())
-                    .addLast(new HttpConnection(router, limits, replies, metrics, loops));
+                    .addLast(new HttpConnection(router, limits, replies, metrics, senders, accepted.incrementAndGet()));
             channel.config().setAutoRead(true);
         };
         bootstrap = new ServerBootstrap()
@@ -85,7 +86,17 @@ public final class HttpPort implements AutoCloseable {
                                 .enter(() -> begin.accept(channel), channel::close);
                     }
                 });
+        long periodNs = limits.stall().toNanos() / 4;
+        front.loops().scheduleWithFixedDelay(this::closeOverdue, periodNs, periodNs, TimeUnit.NANOSECONDS);
         metrics.gauge("switchyard_http_connections", "Open HTTP connections.", () -> Math.max(0, channels.size() - 1));
+    }
+
+    private void closeOverdue() {
+        long nowNs = System.nanoTime();
+        channels.close(channel -> {
+            HttpConnection connection = channel.pipeline().get(HttpConnection.class);
+            return connection != null && connection.isOverdue(nowNs);
+        });
     }
 
     /** A task that is merely queued would run before the next read. */

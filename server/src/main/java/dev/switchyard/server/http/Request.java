@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public record Request(Grant grant, Map<String, String> parameters, HttpHeaders headers, Bytes body, Executor network) {
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
 
+    public Request withBody(Bytes other) {
+        return new Request(grant, parameters, headers, other, network);
+    }
+
     public @Nullable String optional(String name) {
         return parameters.get(name);
     }

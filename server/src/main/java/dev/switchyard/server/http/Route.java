@@ -23,6 +23,9 @@ public record Route(
     /** Nearly every request is for this one, so the port treats it apart. */
     public static final String EVENTS_PATH = "/v1/events";
 
+    /** A body of events up to this size lies in memory that is used again once its handler has returned. */
+    public static final int LENT_BODY_BYTES = 1024 * 1024;
+
     private static final int SMALL_BODY_BYTES = 1024 * 1024;
 
     /** Runs on a network thread, and must not block. */

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 /** Takes events for any partition to that partition's leader. Any thread may call it, and it never blocks. */
 public interface Gateway {
     /**
-     * The future always completes normally, within a few seconds. It does so on the thread that routes for the whole
-     * node, so move to another before doing any work.
+     * The future always completes normally, within a few seconds. It does so while it holds up the routing for the
+     * whole node, so do any work in a task of its own.
      *
      * @param events a run in {@link EventFormat} of any length, which is copied: the caller may reuse its array
      * @param count how many events it has

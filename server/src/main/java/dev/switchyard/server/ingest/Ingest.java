@@ -57,11 +57,13 @@ public final class Ingest implements AutoCloseable {
     private volatile boolean large;
 
     /**
+     * @param routing the event loop that sends events on, best that of the sockets of {@code peers}
      * @param replicas the status of each replica on this node
      * @param backfill as {@code ingress}, but it backfills what is too late
      */
     public Ingest(
             NodeConfig config,
+            ScheduledExecutorService routing,
             Rpc peers,
             Leaders leaders,
             ClusterLink link,
@@ -83,16 +85,17 @@ public final class Ingest implements AutoCloseable {
         RoutingPolicy policy = RoutingPolicy.forGateway(
                 GATEWAY_PATIENCE,
                 Math.min(MAX_GATEWAY_BYTES, Runtime.getRuntime().maxMemory() / 16));
-        toLeaders =
-                new EventRouter(settings.partitioner(), leaders, carrier(self, local, new RpcCarrier(peers)), policy);
+        toLeaders = new EventRouter(
+                settings.partitioner(), leaders, carrier(self, local, new RpcCarrier(peers)), policy, routing);
         Carrier backfills = carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL));
-        backfillToLeaders = new EventRouter(settings.partitioner(), leaders, backfills, policy);
+        backfillToLeaders = new EventRouter(settings.partitioner(), leaders, backfills, policy, routing);
         relay = new Relay(toLeaders);
         toRelays = new EventRouter(
                 settings.partitioner(),
                 Relay.chosenBy(self, partitions, leaders),
                 carrier(self, relay, new RpcCarrier(peers, IngestProtocol.RELAY)),
-                policy);
+                policy,
+                routing);
     }
 
     /** Starts answering. The client port must admit only what {@link #admits} does. */

@@ -18,13 +18,13 @@ import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.ControlClient;
 import dev.switchyard.server.http.HttpLimits;
+import dev.switchyard.server.http.SenderLoops;
 import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.WindowRead;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.runtime.MemoryBudget;
-import dev.switchyard.transport.Network;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -48,7 +48,7 @@ final class FakeNode implements AutoCloseable {
     final MemoryBudget memory = new MemoryBudget(64 << 20, System::currentTimeMillis);
     final RowReads reads = new RowReads(fake(LedgerClient.class), files, memory.account(MemoryBudget.Use.REPLIES));
     final int port;
-    final Network network = new Network(1);
+    final SenderLoops senders = new SenderLoops(0);
 
     FakeNode(HttpLimits limits) {
         answers.put("onChange", call -> null);
@@ -71,7 +71,7 @@ final class FakeNode implements AutoCloseable {
                 fake(ControlClient.class),
                 new NodeMetrics(),
                 MemoryBudget.ofHeap());
-        api = new HttpApi(network.loops(), null, services, List.of(), limits);
+        api = new HttpApi(senders, null, services, List.of(), limits);
         port = api.listen("127.0.0.1", 0);
     }
 
@@ -125,7 +125,7 @@ final class FakeNode implements AutoCloseable {
     public void close() {
         api.close();
         reads.close();
-        network.close();
+        senders.close();
     }
 
     private <T> T fake(Class<T> type) {

@@ -74,7 +74,7 @@ class HttpPortTest {
         assertThat(client.send(post).read().status()).isEqualTo(200);
         CompletableFuture<Boolean> decodedFrom = new CompletableFuture<>();
         node.answers.put("authenticate", call -> {
-            decodedFrom.complete(node.network.loops().next().inEventLoop());
+            decodedFrom.complete(node.senders.first().inEventLoop());
             return new Grant("operator", Grant.Role.OPERATE, null);
         });
         assertThat(client.send(post).read().status()).isEqualTo(200);
@@ -83,7 +83,7 @@ class HttpPortTest {
                 .isCompletedWithValue(true);
 
         CompletableFuture<Void> busy = new CompletableFuture<>();
-        node.network.loops().execute(busy::join);
+        node.senders.first().execute(busy::join);
         try (RawClient operator = new RawClient(node.port)) {
             assertThat(operator.get("/healthz").status()).isEqualTo(200);
         } finally {
@@ -94,7 +94,7 @@ class HttpPortTest {
     @Test
     void aRushOfNewSendersWaitsForTheIngestThreadsAndKeepsNobodyElseWaiting() throws IOException {
         CompletableFuture<Void> busy = new CompletableFuture<>();
-        node.network.loops().execute(busy::join);
+        node.senders.first().execute(busy::join);
         node.answers.put("submit", call -> {
             busy.join();
             return CompletableFuture.completedFuture(new FakeNode.Judged(1, false, Verdict.ACCEPTED));

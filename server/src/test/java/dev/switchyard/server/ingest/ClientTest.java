@@ -139,6 +139,29 @@ class ClientTest extends IngestFixture {
     }
 
     @Test
+    void aStalledLogGivesUpItsMemorySoThatTheOthersGoOn() throws Exception {
+        first.ingress = (log, events) -> log == 0 ? answer(Outcome.NOT_LEADER) : first.judge(log, events);
+        List<CompletableFuture<BatchResult>> results = new ArrayList<>();
+        SwitchyardClient client = cluster.client().memoryBytes(200_000).connect();
+        for (int from = 0; from < 30_000; from += 500) {
+            results.add(client.send(batch(from, from + 500)));
+        }
+        BatchResult shed = results.get(0).join();
+        assertThat(shed.count(Verdict.ACCEPTED)).isBetween(1, 499);
+        assertThat(IntStream.range(0, 500).mapToObj(shed::get))
+                .allMatch(event -> event.isCounted() || event.problem().contains("stopped answering"));
+
+        first.ingress = first::judge;
+        client.close();
+        assertThat(results.get(results.size() - 1).join().count(Verdict.ACCEPTED))
+                .isEqualTo(500);
+        assertThat(cluster.accepted)
+                .hasSize(results.stream()
+                        .mapToInt(result -> result.join().count(Verdict.ACCEPTED))
+                        .sum());
+    }
+
+    @Test
     void aCallbackMaySendWhileMemoryIsFull() throws Exception {
         CompletableFuture<Void> ready = new CompletableFuture<>();
         first.ingress = (partition, events) -> ready.thenCompose(unused -> first.judge(partition, events));

@@ -107,6 +107,7 @@ final class MockNodes implements AutoCloseable {
             node.caller = new LeaderCaller(node.peers, config);
             node.ingest = new Ingest(
                     config,
+                    network.loops().next(),
                     node.peers,
                     node.caller.leaders(),
                     link(),

@@ -17,6 +17,7 @@ import dev.switchyard.routing.Carrier;
 import dev.switchyard.routing.EventRouter;
 import dev.switchyard.routing.Leaders;
 import dev.switchyard.routing.RoutingPolicy;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -86,7 +87,12 @@ class RelayTest {
         Carrier carrier = (address, runs) -> runs.stream()
                 .map(run -> CompletableFuture.completedFuture(leader.apply(run.events())))
                 .toList();
-        return new EventRouter(new Partitioner(1, 1, 1), leaders, carrier, RoutingPolicy.forGateway(patience, 1 << 28));
+        return new EventRouter(
+                new Partitioner(1, 1, 1),
+                leaders,
+                carrier,
+                RoutingPolicy.forGateway(patience, 1 << 28),
+                GlobalEventExecutor.INSTANCE);
     }
 
     /** Of a kilobyte each, and told apart by their times. */

@@ -31,6 +31,8 @@ public final class EventsRoute {
     /** The gateway copies a run, so each network thread needs only one buffer. */
     private static final ThreadLocal<Encoder> RUNS = ThreadLocal.withInitial(Encoder::new);
 
+    private static final ThreadLocal<SmallGzip> GZIPS = ThreadLocal.withInitial(SmallGzip::new);
+
     private final Gateway gateway;
     private final InvalidEvents invalid;
     private final NodeMetrics metrics;
@@ -68,12 +70,17 @@ public final class EventsRoute {
     }
 
     private CompletableFuture<Response> post(Request request) {
+        Bytes sent = request.body();
+        boolean lent = sent.length() <= Route.LENT_BODY_BYTES;
         // A small body is decoded while it is still in the core's cache.
-        if (request.body().length() <= DecodeRoom.SMALL_BYTES && !EventBody.isCompressed(request.headers())) {
-            return submit(request, request.body(), RUNS.get());
+        Bytes text = !lent
+                ? null
+                : EventBody.isCompressed(request.headers()) ? GZIPS.get().inflate(sent) : sent;
+        if (text != null) {
+            return submit(request, text, RUNS.get());
         }
         long queuedNs = System.nanoTime();
-        return CompletableFuture.completedFuture(request)
+        return CompletableFuture.completedFuture(lent ? request.withBody(Bytes.of(sent.copy())) : request)
                 .thenComposeAsync(queued -> submitUnlessStale(queued, queuedNs), decoders);
     }
 
