@@ -68,15 +68,16 @@ final class ClusterMetrics {
     }
 
     private void addLanes(Status status) {
-        status.sealingWaits().stream()
-                .map(Status.SealingWait::version)
-                .distinct()
-                .forEach(version -> gauge(
-                        "sealing_waits",
-                        "1 while a version's windows cannot seal, for a guard or a recompute.",
-                        1,
-                        "version",
-                        version));
+        for (Status.Version version : status.versions()) {
+            boolean waits = status.sealingWaits().stream()
+                    .anyMatch(wait -> wait.version().equals(version.name()));
+            gauge(
+                    "sealing_waits",
+                    "1 while a version's windows cannot seal, for a guard or a recompute.",
+                    waits ? 1 : 0,
+                    "version",
+                    version.name());
+        }
         for (Status.LaneLag lane : status.lanes()) {
             String[] labels = {"version", lane.version(), "role", lane.role().toString()};
             long stuck = status.stuck().stream()

@@ -1,0 +1,118 @@
+package dev.switchyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Status.Phase;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.check.Usage;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A guard's long life, with minutes and hours. The candidate bills 10 more for an event whose id starts with "rare". */
+class GuardingTest {
+    private static final Window HOUR = new Window(3600, Script.START_S + 3600);
+    private static final long HOUR_SEALS_S = 2 * 3600 + 900;
+
+    private final Script script = new Script(2);
+
+    /** The plan ends at 11:02, so the guard has the hour from 11:00, and none of its later minutes. */
+    private void completePlan(double tolerancePercent) {
+        script.order(new Command.Deploy("v2", null, Map.of("surcharge_on", "rare")));
+        script.until(3250);
+        script.order(new Command.RampStart(
+                "v2",
+                List.of(100.0),
+                0L,
+                Command.By.BUCKETS,
+                false,
+                tolerancePercent,
+                List.of(),
+                List.of(),
+                List.of()));
+        for (long second = 3310; second < 3850; second += 60) {
+            script.until((double) second);
+            script.accept(second, 100);
+        }
+        assertThat(config().ramp().phase()).isEqualTo(Phase.COMPLETE);
+    }
+
+    private void sendAt(long second, String meter, String id) {
+        script.until((double) second);
+        Usage usual = script.event(second, 1);
+        script.send(new Usage(new Usage.Identity("acme", meter, "edge", id), usual.timeNanos(), BigDecimal.ONE));
+    }
+
+    private Config config() {
+        return script.simulation.referee.decisions.state().config();
+    }
+
+    private String sealedHour() {
+        script.until(HOUR_SEALS_S + 15);
+        assertThat(script.ledger().isSealed(HOUR)).isTrue();
+        return script.read(HOUR).replaceFirst("version \\d+: ", "");
+    }
+
+    @Test
+    void aDifferenceLongAfterThePlanRollsBackAndRepairsTheUnguardedMinutesToo() {
+        completePlan(0);
+        sendAt(5400, "calls", "rare-1");
+        script.until(5500);
+        assertThat(config().ramp().phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(script.read(new Window(60, Script.START_S + 5400))).endsWith("v2 counts 1 and sums 1");
+        assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 401");
+    }
+
+    @Test
+    void onceAnotherRampHasBegunTheGuardOnlyPatchesAndRecomputes() {
+        completePlan(0);
+        script.order(new Command.Deploy("v3", null, Map.of()));
+        script.order(Command.RampSet.of("v3", 100, Command.By.BUCKETS));
+        sendAt(5400, "calls", "rare-1");
+        assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 401");
+        assertThat(config().base()).isEqualTo("v3");
+        assertThat(config().builds().get("v2").settings()).isEmpty();
+    }
+
+    @Test
+    void theBaseCannotRetireUntilTheLastGuardedWindowHasSealed() {
+        completePlan(0);
+        script.until(HOUR_SEALS_S - 10);
+        Outcome refused = script.answer(reply -> script.simulation.client.command(new Command.Retire("v1"), reply));
+        assertThat(refused.message()).contains("the guard compares v2 with v1", "12:15:00");
+        assertThat(sealedHour()).isEqualTo("v2 counts 4 and sums 400");
+        script.order(new Command.Retire("v1"));
+    }
+
+    @Test
+    void aStuckBaseHoldsSealingButNotFinalityUntilItIsPatched() {
+        completePlan(0);
+        script.order(new Command.Patch("v1", null, Map.of("fails_on", "exports"), null));
+        sendAt(5400, "exports", "e");
+        script.until(HOUR_SEALS_S + 300);
+        assertThat(script.read(HOUR)).contains("v2 counts 4 and sums 400");
+        assertThat(script.ledger().isSealed(HOUR)).isFalse();
+        assertThat(config().ramp().phase()).isEqualTo(Phase.COMPLETE);
+        script.order(new Command.Patch("v1", null, Map.of("fails_on", ""), null));
+        script.await(() -> script.ledger().isSealed(HOUR));
+    }
+
+    @Test
+    void aDifferenceWithinTheToleranceSeals() {
+        completePlan(25);
+        sendAt(5400, "calls", "rare-1");
+        assertThat(sealedHour()).isEqualTo("v2 counts 6 and sums 411");
+        assertThat(config().ramp().phase()).isEqualTo(Phase.COMPLETE);
+    }
+
+    @Test
+    void anHourThatIsPastTheToleranceIsRepairedWhenItCloses() {
+        completePlan(10);
+        sendAt(5400, "calls", "rare-1");
+        assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 401");
+    }
+}
