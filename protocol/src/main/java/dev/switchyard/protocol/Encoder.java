@@ -90,7 +90,13 @@ public final class Encoder {
     }
 
     public Encoder putBytes(byte[] source, int offset, int length) {
-        return (length < 0x80 ? putByte(length) : putVarint(length)).putRaw(source, offset, length);
+        if (length <= SHORT_BYTES && offset <= source.length - SHORT_BYTES && size < array.length - SHORT_BYTES) {
+            array[size++] = (byte) length;
+            copyShort(source, offset);
+            size += length;
+            return this;
+        }
+        return putVarint(length).putRaw(source, offset, length);
     }
 
     public Encoder putBytes(Bytes bytes) {

@@ -8,6 +8,8 @@ import java.time.Instant;
 
 /** Steps through a run of events in {@link EventFormat} with no object for each. */
 public final class EventReader {
+    private static final int SHORT_BYTES = 128;
+
     private final Decoder in;
     private final byte[] array;
     private final Amount value = new Amount();
@@ -37,6 +39,45 @@ public final class EventReader {
         }
         start = in.position();
         timeNanos = in.getFixed();
+        if (!readShortNames()) {
+            readNames();
+        }
+        value.read(in);
+        restLength = in.getInt();
+        restOffset = in.skip(restLength);
+        return true;
+    }
+
+    /** Nearly always each length is one byte, and one check of the run's end does for all four. */
+    private boolean readShortNames() {
+        byte[] bytes = array;
+        int tenant = in.position();
+        if (tenant > bytes.length - 4 * SHORT_BYTES) {
+            return false;
+        }
+        int meter = tenant + 1 + (bytes[tenant] & 0x7F);
+        int source = meter + 1 + (bytes[meter] & 0x7F);
+        int id = source + 1 + (bytes[source] & 0x7F);
+        int length = bytes[id];
+        if ((bytes[tenant] | bytes[meter] | bytes[source] | length) < 0) {
+            return false;
+        }
+        tenantOffset = tenant + 1;
+        tenantLength = meter - tenantOffset;
+        meterOffset = meter + 1;
+        meterLength = source - meterOffset;
+        sourceOffset = source + 1;
+        sourceLength = id - sourceOffset;
+        idOffset = id + 1;
+        // Without a branch, since kinds of id may be mixed at random.
+        int packed = (length - 1) >>> 31;
+        packedId = packed != 0;
+        idLength = length + packed * EventFormat.UUID_BYTES;
+        in.skip(idOffset + idLength - tenant);
+        return true;
+    }
+
+    private void readNames() {
         tenantLength = in.getInt();
         tenantOffset = in.skip(tenantLength);
         meterLength = in.getInt();
@@ -47,10 +88,6 @@ public final class EventReader {
         packedId = length == 0;
         idLength = packedId ? EventFormat.UUID_BYTES : length;
         idOffset = in.skip(idLength);
-        value.read(in);
-        restLength = in.getInt();
-        restOffset = in.skip(restLength);
-        return true;
     }
 
     /** Whether an event from outside keeps the limits and spells its identity in the one allowed way. */

@@ -22,7 +22,8 @@ public final class Words {
 
     /** Keeps a word's first bytes: none for 0 or less, and all for 8 or more. */
     public static long mask(int bytes) {
-        return bytes >= Long.BYTES ? -1 : (1L << (Math.max(0, bytes) * Byte.SIZE)) - 1;
+        int half = Math.max(0, Math.min(Long.BYTES, bytes)) * (Byte.SIZE / 2);
+        return (1L << half << half) - 1; // A shift by 64 would be none.
     }
 
     /** Sets the high bit of the first byte that equals this one. It may also mark later bytes that do not. */

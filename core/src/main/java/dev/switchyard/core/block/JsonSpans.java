@@ -63,28 +63,31 @@ final class JsonSpans {
         int at = from + 1;
         while (at < end) {
             long word = Words.at(json, at);
-            int plain = Words.first(Words.mark(word, '"') | Words.mark(word, '\\'));
-            at += plain;
-            if (plain < Long.BYTES && at < end) {
-                if (json[at] == '"') {
-                    return at + 1;
-                }
-                at += 2;
+            long found = Words.mark(word, '"') | Words.mark(word, '\\');
+            if (found == 0) {
+                at += Long.BYTES;
+                continue;
             }
+            at += Words.first(found);
+            if (json[at] == '"') {
+                return at < end ? at + 1 : -1;
+            }
+            at += 2;
         }
         return -1;
     }
 
     private static int literalEnd(byte[] json, int from, int end) {
-        int at = from;
-        int plain;
-        do {
+        for (int at = from; at < end; at += Long.BYTES) {
             long word = Words.at(json, at);
             long spaces = (word - Words.ONES * '!') & ~word & Words.HIGH_BITS;
-            plain = Words.first(Words.mark(word, ',') | Words.mark(word, '}') | spaces);
-            at += plain;
-        } while (plain == Long.BYTES && at < end);
-        return at > from && at < end ? at : -1;
+            long found = Words.mark(word, ',') | Words.mark(word, '}') | spaces;
+            if (found != 0) {
+                int stop = at + Words.first(found);
+                return stop > from && stop < end ? stop : -1;
+            }
+        }
+        return -1;
     }
 
     private static int bracketsEnd(byte[] json, int from, int end) {

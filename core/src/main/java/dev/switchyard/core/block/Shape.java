@@ -21,6 +21,8 @@ final class Shape {
     /** The number of the first shape that a block defines. */
     static final int FIRST_DEFINED = 2;
 
+    private static final int HEAD_BYTES = 2 * Long.BYTES;
+
     final int number;
     final FieldWriter[] fields;
     /** How many events of the present block have it. */
@@ -29,6 +31,8 @@ final class Shape {
     private final byte[] text;
     /** Where the text before each hole ends, and then where all of it does. */
     private final int[] ends;
+    /** For each such stretch of text, its first two words and their masks. Most are no longer. */
+    private final long[] heads;
 
     Shape(int number, Bytes withHoles) {
         this.number = number;
@@ -36,6 +40,14 @@ final class Shape {
         ends = IntStream.rangeClosed(0, withHoles.length())
                 .filter(at -> at == withHoles.length() || text[at] == HOLE)
                 .toArray();
+        heads = new long[4 * ends.length];
+        for (int part = 0, start = 0; part < ends.length; start = ends[part++] + 1) {
+            for (int word = 0; word < 2; word++) {
+                long mask = Words.mask(ends[part] - start - word * Long.BYTES);
+                heads[4 * part + word] = Words.at(text, start + word * Long.BYTES) & mask;
+                heads[4 * part + word + 2] = mask;
+            }
+        }
         fields = new FieldWriter[ends.length - 1];
         Arrays.setAll(fields, field -> new FieldWriter());
     }
@@ -46,7 +58,7 @@ final class Shape {
         int start = 0;
         for (int field = 0; ; field++) {
             int length = ends[field] - start;
-            if (length > end - at || !Words.same(json, at, text, start, length)) {
+            if (length > end - at || !hasPart(field, json, at, start, length)) {
                 return false;
             }
             at += length;
@@ -61,5 +73,13 @@ final class Shape {
             bounds[2 * field + 1] = at;
             start = ends[field] + 1;
         }
+    }
+
+    private boolean hasPart(int part, byte[] json, int at, int start, int length) {
+        long difference = ((Words.at(json, at) & heads[4 * part + 2]) ^ heads[4 * part])
+                | ((Words.at(json, at + Long.BYTES) & heads[4 * part + 3]) ^ heads[4 * part + 1]);
+        return difference == 0
+                && (length <= HEAD_BYTES
+                        || Words.same(json, at + HEAD_BYTES, text, start + HEAD_BYTES, length - HEAD_BYTES));
     }
 }

@@ -1,5 +1,7 @@
 package dev.switchyard.protocol.cloudevents;
 
+import static dev.switchyard.protocol.Words.ONES;
+
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Words;
@@ -204,16 +206,17 @@ final class JsonScanner {
 
     /** The first quote, backslash, control character or byte outside ASCII, looking at eight bytes at a time. */
     static int nextSpecial(byte[] array, int from, int end) {
-        int next = from;
-        int plain;
-        do {
+        // Each step's place must not depend on the bytes of the one before, or the loads could not overlap.
+        for (int next = from; next < end; next += Long.BYTES) {
             long word = Words.at(array, next);
-            // The subtraction sets the high bit of a control character. Its borrow can mark only later bytes.
-            long unusual = (word | (word - Words.ONES * ' ')) & Words.HIGH_BITS;
-            plain = Words.first(Words.mark(word, '"') | Words.mark(word, '\\') | unusual);
-            next += plain;
-        } while (plain == Long.BYTES && next < end);
-        return Math.min(next, end);
+            // Each subtraction sets the high bit of a byte that it looks for. Its borrow can mark only later bytes.
+            long found = (word | ((word ^ (ONES * '"')) - ONES) | ((word ^ (ONES * '\\')) - ONES) | (word - ONES * ' '))
+                    & Words.HIGH_BITS;
+            if (found != 0) {
+                return Math.min(end, next + Words.first(found));
+            }
+        }
+        return end;
     }
 
     private void unusualString(int from, int firstSpecial) {

@@ -61,12 +61,12 @@ final class Literals {
     }
 
     private static int digitsEnd(byte[] array, int from, int end) {
-        int at = from;
-        int digits;
-        do {
-            digits = Words.leadingDigits(Words.at(array, at));
-            at += digits;
-        } while (digits == Long.BYTES && at < end);
-        return Math.min(at, end);
+        for (int at = from; at < end; at += Long.BYTES) {
+            int digits = Words.leadingDigits(Words.at(array, at));
+            if (digits < Long.BYTES) {
+                return Math.min(at + digits, end);
+            }
+        }
+        return end;
     }
 }

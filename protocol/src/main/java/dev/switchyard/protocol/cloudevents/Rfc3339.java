@@ -13,6 +13,9 @@ import java.time.LocalDate;
 public final class Rfc3339 {
     private static final String SHAPE = "is not an RFC 3339 time such as 2027-01-04T10:05:59Z";
     private static final int MINUTES_END = "2027-01-04T10:05".length();
+    private static final int CLOCK_START = "2027-01-04T".length();
+    private static final int CLOCK_END = CLOCK_START + Long.BYTES;
+    private static final long ZERO_CLOCK = Words.at(Text.of("00:00:00").array, 0);
     private static final int[] NANOS_BY_DIGITS = {0, 100_000_000, 10_000_000, 1_000_000, 100_000, 10_000, 1000, 100, 10
     };
 
@@ -54,27 +57,43 @@ public final class Rfc3339 {
             dayHead = head;
             dayTail = tail;
         }
+        long clock = Words.at(text, from + CLOCK_START) ^ ZERO_CLOCK;
+        if (end - from >= CLOCK_END && isClock(clock)) {
+            long pairs = clock * 10 + (clock >>> Byte.SIZE);
+            long hour = pairs & 0xFF;
+            long minute = pairs >>> 24 & 0xFF;
+            long second = pairs >>> 48 & 0xFF;
+            require(hour <= 23 && minute <= 59 && second <= 60);
+            return readFraction(text, from + CLOCK_END, end, dayS + hour * 3600 + minute * 60, (int) second);
+        }
         require(text[from + 13] == ':');
         long minuteS = dayS + pair(text, from + 11, 23) * 3600L + pair(text, from + 14, 59) * 60L;
-        int at = from + MINUTES_END;
-        int second = 0;
+        return finish(minuteS - offsetS(text, from + MINUTES_END, end), 0, 0);
+    }
+
+    /** Whether three pairs of digits stood around two colons. */
+    private static boolean isClock(long minusZeros) {
+        return ((minusZeros | (minusZeros + 0x76767F76767F7676L)) & Words.HIGH_BITS) == 0;
+    }
+
+    private long readFraction(byte[] text, int from, int end, long minuteS, int second) {
+        int at = from;
         int nano = 0;
-        if (end - at >= 3 && text[at] == ':') {
-            second = pair(text, at + 1, 60);
-            at += 3;
-            if (end - at >= 2 && text[at] == '.' && Text.isDigit(text[at + 1])) {
-                long word = Words.at(text, ++at);
-                int digits = Math.min(end - at, Words.leadingDigits(word));
-                nano = Words.number(word, digits) * NANOS_BY_DIGITS[digits];
-                at += digits;
-                // Digits past the ninth are dropped, never rounded: rounding could cross into the next window.
-                for (int unit = 1; at < end && Text.isDigit(text[at]); unit = 0) {
-                    nano += (text[at++] - '0') * unit;
-                }
+        if (end - at >= 2 && text[at] == '.' && Text.isDigit(text[at + 1])) {
+            long word = Words.at(text, ++at);
+            int digits = Math.min(end - at, Words.leadingDigits(word));
+            nano = Words.number(word, digits) * NANOS_BY_DIGITS[digits];
+            at += digits;
+            // Digits past the ninth are dropped, never rounded: rounding could cross into the next window.
+            for (int unit = 1; at < end && Text.isDigit(text[at]); unit = 0) {
+                nano += (text[at++] - '0') * unit;
             }
         }
-        long utcMinuteS = minuteS - offsetS(text, at, end);
-        // A leap second belongs to the minute that it ends.
+        return finish(minuteS - offsetS(text, at, end), second, nano);
+    }
+
+    /** A leap second belongs to the minute that it ends. */
+    private long finish(long utcMinuteS, int second, int nano) {
         lastS = utcMinuteS + Math.min(second, 59);
         lastNano = second == 60 ? 999_999_999 : nano;
         return EventFormat.nanos(lastS, lastNano);

@@ -4,6 +4,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where the attributes of one form of event lie among its {@link Stretch}es, and which of its text makes its {@code rest}. */
@@ -28,9 +29,7 @@ final class Stencil {
     record Piece(Text before, Span members) {}
 
     private final Span id;
-    private final Span source;
-    private final Span subject;
-    private final Span type;
+    private final Span[] names;
     private final Span time;
     private final @Nullable Span value;
     private final Piece[] pieces;
@@ -40,9 +39,9 @@ final class Stencil {
     Stencil(Map<Attribute, Span> holes, List<Piece> pieces, String closing) {
         Span none = new Span(0, 0, 0, 0);
         id = holes.getOrDefault(Attribute.ID, none);
-        source = holes.getOrDefault(Attribute.SOURCE, none);
-        subject = holes.getOrDefault(Attribute.SUBJECT, none);
-        type = holes.getOrDefault(Attribute.TYPE, none);
+        names = Stream.of(Attribute.SUBJECT, Attribute.TYPE, Attribute.SOURCE)
+                .map(name -> holes.getOrDefault(name, none))
+                .toArray(Span[]::new);
         time = holes.getOrDefault(Attribute.TIME, none);
         value = holes.get(Attribute.DATA);
         this.pieces = pieces.toArray(Piece[]::new);
@@ -51,15 +50,31 @@ final class Stencil {
 
     /** Appends the event that this has just fitted. If that is not plainly valid, it appends nothing and returns false. */
     boolean write(byte[] array, int[] starts, EventDraft draft, Encoder run) {
-        int restLength = restLength(starts);
-        if (restLength > EventFormat.MAX_REST_BYTES || !hasNames(starts) || !readTimeAndValue(array, starts, draft)) {
-            return false;
+        int start = run.size();
+        boolean valid = readTimeAndValue(array, starts, draft)
+                && writeIdentity(array, starts, run.putFixed(draft.timeNanos()))
+                && writeValueAndRest(array, starts, draft, run);
+        if (!valid) {
+            run.truncate(start);
         }
-        run.putFixed(draft.timeNanos());
-        run.putBytes(array, subject.from(starts), subject.length(starts));
-        run.putBytes(array, type.from(starts), type.length(starts));
-        run.putBytes(array, source.from(starts), source.length(starts));
-        EventFormat.writeId(run, array, id.from(starts), id.length(starts));
+        return valid;
+    }
+
+    private boolean writeIdentity(byte[] array, int[] starts, Encoder run) {
+        for (Span name : names) {
+            int length = name.length(starts);
+            if (!EventDraft.isName(length)) {
+                return false;
+            }
+            run.putBytes(array, name.from(starts), length);
+        }
+        int length = id.length(starts);
+        EventFormat.writeId(run, array, id.from(starts), length);
+        return EventDraft.isName(length);
+    }
+
+    private boolean writeValueAndRest(byte[] array, int[] starts, EventDraft draft, Encoder run) {
+        int restLength = restLength(starts);
         draft.value.write(run);
         run.putVarint(restLength);
         for (Piece piece : pieces) {
@@ -67,14 +82,7 @@ final class Stencil {
             run.putRaw(array, piece.members.from(starts), piece.members.length(starts));
         }
         run.putRaw(closing.array, 0, closing.length);
-        return true;
-    }
-
-    private boolean hasNames(int[] starts) {
-        return EventDraft.isName(id.length(starts))
-                && EventDraft.isName(source.length(starts))
-                && EventDraft.isName(subject.length(starts))
-                && EventDraft.isName(type.length(starts));
+        return restLength <= EventFormat.MAX_REST_BYTES;
     }
 
     private boolean readTimeAndValue(byte[] array, int[] starts, EventDraft draft) {
