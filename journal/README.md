@@ -41,6 +41,8 @@ written before any code.
 | | [Batch delay](batch-delay.md) | How long does a leader gather events? |
 | | [Pauses](pauses.md) | Which collector, and which settings? |
 | Totals | [Ledger reads](ledger-reads.md) | What do linearizable reads cost, and what bounds the ledger's memory? |
+| | [Row store](row-store.md) | How does the ledger hold more rows than its heap, and cheaply? |
+| | [Large replies](large-replies.md) | How are millions of rows sent to a slow reader? |
 | | [Rows](rows.md) | How does one row hold any aggregate, at no cost to sums? |
 | | [Hostile jobs](hostile-jobs.md) | How does a job's mistake stop only its version? |
 | | [Backup](backup.md) | How is history restored without changing a sealed reply? |
