@@ -195,7 +195,7 @@ MISTAKES = {
         ("AdjustmentBook", "if (!restating && basis.from() <= cursor(basis.partition()))", "if (false)"),
     ],
     "the log is trimmed past a backfill that the ledger lacks": [
-        ("PartitionState", "|| unrecorded.floor(point.index()) != null", ""),
+        ("PartitionState", "|| holdsUnrecordedThrough(point.index())", ""),
     ],
     "a follower does not remember backfilled identities": [
         ("PartitionState", "BlockReader.alone(batch.backfill().events()).fingerprintAll(key, scratch);", ""),

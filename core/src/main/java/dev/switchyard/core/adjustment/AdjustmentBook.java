@@ -89,7 +89,7 @@ public final class AdjustmentBook {
         store.put(AdjustmentKeys.NEWEST, position);
     }
 
-    /** The index of the partition's last entry whose backfills are recorded; 0 if none is. */
+    /** The serial of the partition's last entry whose backfills are recorded; 0 if none is. */
     public long cursor(int partition) {
         return AdjustmentKeys.number(store.get(AdjustmentKeys.cursor(partition)));
     }

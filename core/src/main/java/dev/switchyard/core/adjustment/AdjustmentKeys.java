@@ -13,7 +13,7 @@ final class AdjustmentKeys {
 
     private AdjustmentKeys() {}
 
-    /** Holds the index of the partition's last entry whose backfills are recorded. */
+    /** Holds the serial of the partition's last entry whose backfills are recorded. */
     static byte[] cursor(int partition) {
         return key('C', partition);
     }

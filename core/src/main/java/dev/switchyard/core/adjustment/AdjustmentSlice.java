@@ -20,8 +20,8 @@ public record AdjustmentSlice(Basis basis, long attempt, int number, boolean las
      * What the list was computed from, which is how the ledger knows a repeat.
      *
      * @param partition whose backfills they are; {@link #RESTATING} for restated windows
-     * @param from the index of the first of those entries; or the newest position that restating took into account
-     * @param through the index of the last
+     * @param from the serial of the first of those entries; or the newest position that restating took into account
+     * @param through the serial of the last
      */
     public record Basis(int partition, long from, long through) {
         static final int RESTATING = -1;

@@ -41,9 +41,11 @@ public final class Backfiller {
         /** The answer is the partition's cursor afterwards. */
         void offer(AdjustmentSlice slice, LongConsumer cursor, Runnable failed);
 
-        /** The ledger has the adjustments of every entry up to this index. */
-        void recorded(long index);
+        /** The ledger has the adjustments of every entry up to this serial. */
+        void recorded(long serial);
     }
+
+    private record Waiting(long serial, long index) {}
 
     private final Settings settings;
     private final int partition;
@@ -72,7 +74,9 @@ public final class Backfiller {
             resting = false;
             restUntilMs = nowMs + RETRY_MS;
         }
-        List<Long> waiting = List.copyOf(state.unrecordedBackfills().tailSet(cursor, false));
+        List<Waiting> waiting = state.unrecordedBackfills().tailMap(cursor, false).entrySet().stream()
+                .map(each -> new Waiting(each.getKey(), each.getValue()))
+                .toList();
         // A node's copy of the timeline can be behind the log of a partition that it has just taken over.
         boolean knowsOwners = host.timeline().timeS() >= state.timeS();
         if (!waiting.isEmpty() && knowsOwners && (!hasFailed || nowMs >= restUntilMs)) {
@@ -82,23 +86,23 @@ public final class Backfiller {
         }
     }
 
-    private void read(List<Long> indexes, List<EventBlock> blocks) {
-        if (blocks.size() < indexes.size()
+    private void read(List<Waiting> entries, List<EventBlock> blocks) {
+        if (blocks.size() < entries.size()
                 && blocks.stream().mapToInt(EventBlock::bytes).sum() < STEP_BYTES) {
             host.read(
-                    indexes.get(blocks.size()),
+                    entries.get(blocks.size()).index,
                     entry -> {
                         blocks.add(((PartitionEntry.Batch) PartitionEntry.decode(entry))
                                 .backfill()
                                 .events()
                                 .copy());
-                        read(indexes, blocks);
+                        read(entries, blocks);
                     },
                     this::fail);
         } else {
             BackfillStep step = new BackfillStep(settings, host.timeline().routing(), host.deployed(), blocks);
             AdjustmentSlice.Basis basis =
-                    new AdjustmentSlice.Basis(partition, indexes.get(0), indexes.get(blocks.size() - 1));
+                    new AdjustmentSlice.Basis(partition, entries.get(0).serial, entries.get(blocks.size() - 1).serial);
             compute(step, step.parts().iterator(), basis);
         }
     }

@@ -126,7 +126,7 @@ public final class LedgerReads {
         return archive.adjustments.view().through(restoration.isAwaited() ? 0 : Long.MAX_VALUE);
     }
 
-    /** The index of the partition's last entry whose backfills are among the adjustments; 0 if there is none. */
+    /** The serial of the partition's last entry whose backfills are among the adjustments; 0 if there is none. */
     public long backfillCursor(int partition) {
         return archive.adjustments.cursor(partition);
     }

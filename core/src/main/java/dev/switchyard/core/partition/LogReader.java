@@ -16,8 +16,8 @@ public final class LogReader {
         /** Events whose smallest windows are open, so that {@link #routing()} has their owners. */
         default void events(BlockReader events, boolean wereParked) {}
 
-        /** Events of the entry at this index that came too late, and belong in no window's totals. */
-        default void backfilled(long index, BlockReader events) {}
+        /** Events of the entry with this {@linkplain Backfill#serial serial} that came too late, and belong in no window's totals. */
+        default void backfilled(long serial, BlockReader events) {}
 
         /** If {@code flush}, a checkpoint follows, so everything held must be committed now. */
         default void tick(long fromS, long toS, boolean flush) {}
@@ -31,6 +31,10 @@ public final class LogReader {
     private long nextBatch;
     private long timeS;
     private long served;
+
+    /** A checkpoint needs none, as it follows a tick. */
+    private long lastBackfill;
+
     private Routing routing;
 
     public LogReader(Settings settings, Checkpoint from) {
@@ -69,7 +73,8 @@ public final class LogReader {
         listener.events(new BlockReader(batch.events(), names), false);
         batch.parked().forEach(parked::add);
         if (batch.backfill().hasEvents()) {
-            listener.backfilled(entryIndex, BlockReader.alone(batch.backfill().events()));
+            lastBackfill = Math.max(lastBackfill + 1, Backfill.serial(timeS, 1));
+            listener.backfilled(lastBackfill, BlockReader.alone(batch.backfill().events()));
         }
         if (batch.advance() != null) {
             advance(batch.advance(), listener);
@@ -114,6 +119,10 @@ public final class LogReader {
     /** The names of the last batch. */
     Dictionary names() {
         return names;
+    }
+
+    long lastBackfill() {
+        return lastBackfill;
     }
 
     long served() {

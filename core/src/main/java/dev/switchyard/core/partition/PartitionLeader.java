@@ -161,9 +161,9 @@ public final class PartitionLeader {
         trimS = Math.max(trimS, logTimeS);
     }
 
-    /** Tells every replica that the ledger has the backfills up to this index. The next batch carries it. */
-    public void recordedBackfills(long throughIndex) {
-        recordedThrough = Math.max(recordedThrough, throughIndex);
+    /** Tells every replica that the ledger has the backfills up to this serial. The next batch carries it. */
+    public void recordedBackfills(long serial) {
+        recordedThrough = Math.max(recordedThrough, serial);
     }
 
     private void append(Admission judged, @Nullable Advance advance, long nowMs) {

@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class PartitionState {
     private final LogReader reader;
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private final Fingerprints scratch = new Fingerprints();
-    private final TreeSet<Long> unrecorded = new TreeSet<>();
+    private final TreeMap<Long, Long> unrecorded = new TreeMap<>();
     private @Nullable PartitionLeader leader;
     private long keepThrough;
     private long checkpointedBytes;
@@ -67,7 +67,7 @@ public final class PartitionState {
                 checkpoints.add(passed.checkpoint().withoutParked());
                 lastEventsIndex = passed.lastEventsIndex();
                 unrecorded.clear();
-                unrecorded.addAll(passed.unrecorded());
+                unrecorded.putAll(passed.unrecorded());
             }
         }
         Checkpoint from = checkpoints.get(checkpoints.size() - 1);
@@ -106,10 +106,10 @@ public final class PartitionState {
 
     private void note(long index, Backfill backfill) {
         if (!backfill.isEmpty()) {
-            unrecorded.headSet(backfill.recordedThrough(), true).clear();
+            unrecorded.headMap(backfill.recordedThrough(), true).clear();
         }
         if (backfill.hasEvents()) {
-            unrecorded.add(index);
+            unrecorded.put(reader.lastBackfill(), index);
         }
     }
 
@@ -139,7 +139,7 @@ public final class PartitionState {
         identities.forget(reader.served(), reader.timeS());
         keepThrough = 0;
         Checkpoint reached = reader.checkpoint();
-        bookmark = new Bookmark(lastEventsIndex, List.copyOf(unrecorded), reached.withoutParked());
+        bookmark = new Bookmark(lastEventsIndex, new TreeMap<>(unrecorded), reached.withoutParked());
         checkpoints.add(reached);
         int aged = checkpoints.size() - 1 - WHOLE_CHECKPOINTS;
         if (aged > 0) { // The first may have nothing before it to stand in for it.
@@ -165,9 +165,13 @@ public final class PartitionState {
         return taken;
     }
 
-    /** The indexes of the entries with backfilled events that the ledger may not have yet. The log keeps them. */
-    public NavigableSet<Long> unrecordedBackfills() {
-        return Collections.unmodifiableNavigableSet(unrecorded);
+    /** By serial, the indexes of the entries with backfilled events that the ledger may not have yet. The log keeps them. */
+    public NavigableMap<Long, Long> unrecordedBackfills() {
+        return Collections.unmodifiableNavigableMap(unrecorded);
+    }
+
+    private boolean holdsUnrecordedThrough(long index) {
+        return !unrecorded.isEmpty() && unrecorded.firstEntry().getValue() <= index;
     }
 
     public Set<Long> checkpointIndexes() {
@@ -190,7 +194,7 @@ public final class PartitionState {
         Checkpoint point = checkpointFor(trimS);
         if (point == null
                 || point.timeS() - checkpoints.get(0).timeS() < leastS
-                || unrecorded.floor(point.index()) != null) {
+                || holdsUnrecordedThrough(point.index())) {
             return null;
         }
         checkpoints.removeIf(checkpoint -> checkpoint.index() < point.index());
@@ -242,7 +246,7 @@ public final class PartitionState {
         leader = new PartitionLeader(
                 reader,
                 () -> new Admission(settings, partition, key, identities, room),
-                unrecordedBackfills(),
+                unrecordedBackfills().keySet(),
                 log,
                 nonce);
         return leader;

@@ -128,9 +128,9 @@ public final class Computation implements LogReader.Listener {
     }
 
     @Override
-    public void backfilled(long index, BlockReader event) {
+    public void backfilled(long serial, BlockReader event) {
         Task.Scope audit = task.audit();
-        if (audit != null && index <= audit.backfilledThrough()) {
+        if (audit != null && serial <= audit.backfilledThrough()) {
             events(event, true);
         }
     }

@@ -20,7 +20,7 @@ public record Task(
         @Nullable Scope audit) {
     /**
      * @param window any span of whole smallest windows
-     * @param backfilledThrough the backfilled events of the entries up to this index count too; 0 for none
+     * @param backfilledThrough the backfilled events of the entries up to this serial count too; 0 for none
      */
     public record Scope(Window window, BucketSet buckets, long backfilledThrough) {
         public Scope(Window window, BucketSet buckets) {

@@ -23,7 +23,7 @@ public final class RemoteAdjustments {
     /**
      * The adjustments at one moment.
      *
-     * @param cursors by partition, the index of the last entry whose backfills are among them
+     * @param cursors by partition, the serial of the last entry whose backfills are among them
      */
     public record Cut(long newest, List<Long> cursors) {}
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class BackfillFeeder implements Backfiller.Host {
     private static final Logger LOG = LoggerFactory.getLogger(BackfillFeeder.class);
 
-    private record Waiter(long index, CompletableFuture<Void> recorded) {}
+    private record Waiter(long serial, CompletableFuture<Void> recorded) {}
 
     private final int partition;
     private final Feed.Source source;
@@ -39,7 +39,7 @@ final class BackfillFeeder implements Backfiller.Host {
     private final Backfiller backfiller;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Set<Lane> stuck = new HashSet<>();
-    private long recordedIndex;
+    private long recordedSerial;
     private boolean closed;
 
     BackfillFeeder(int partition, Feed.Source source, Partitions.Shared node, PartitionLeader leader) {
@@ -58,8 +58,8 @@ final class BackfillFeeder implements Backfiller.Host {
 
     /** Completes the future once the ledger has every backfill that is in the log now. It may never. */
     void whenRecorded(CompletableFuture<Void> recorded) {
-        NavigableSet<Long> unrecorded = source.state().unrecordedBackfills();
-        if (unrecorded.isEmpty() || unrecorded.last() <= recordedIndex) {
+        NavigableSet<Long> unrecorded = source.state().unrecordedBackfills().navigableKeySet();
+        if (unrecorded.isEmpty() || unrecorded.last() <= recordedSerial) {
             recorded.complete(null);
         } else {
             waiters.removeIf(waiter -> waiter.recorded.isDone());
@@ -131,11 +131,11 @@ final class BackfillFeeder implements Backfiller.Host {
     }
 
     @Override
-    public void recorded(long index) {
-        recordedIndex = index;
-        leader.recordedBackfills(index);
+    public void recorded(long serial) {
+        recordedSerial = serial;
+        leader.recordedBackfills(serial);
         clearStuck();
-        while (!waiters.isEmpty() && waiters.element().index <= index) {
+        while (!waiters.isEmpty() && waiters.element().serial <= serial) {
             waiters.remove().recorded.complete(null);
         }
         poll();

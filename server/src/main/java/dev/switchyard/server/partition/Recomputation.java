@@ -1,5 +1,6 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
@@ -11,7 +12,6 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.transport.RpcException;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -49,26 +49,16 @@ final class Recomputation implements Feed.Sink {
     /** Completes the result with encoded {@link WindowTables}. Completing it from outside stops the work. */
     static void start(Feed.Source source, WorkerProcess worker, Replay replay, CompletableFuture<Bytes> result) {
         try {
-            if (source.state().index() < replay.scope().backfilledThrough()) {
-                throw new RpcException(RpcException.Kind.NOT_LEADER, "this replica is behind");
-            }
             Checkpoint from = checkpointBefore(
                     source.state(), replay.partition(), replay.scope().window().startS());
-            long asOfS = Math.max(replay.asOfS(), tickAfterBackfills(source.state(), replay, from));
+            // The rows of a backfill come with the tick after it.
+            long asOfS = Math.max(
+                    replay.asOfS(), Backfill.timeOfSerialS(replay.scope().backfilledThrough()) + 1);
             Recomputation recomputation = new Recomputation(source, worker, replay, from, asOfS, result);
             recomputation.startOnceLogged(source, from);
         } catch (RpcException e) {
             result.completeExceptionally(e);
         }
-    }
-
-    /** A backfill can lie anywhere in the rest of the log, and its rows come with the tick after it. */
-    private static long tickAfterBackfills(PartitionState state, Replay replay, Checkpoint from) {
-        long through = replay.scope().backfilledThrough();
-        if (through <= from.index()) {
-            return 0;
-        }
-        return Collections.max(state.checkpointIndexes()) >= through ? state.timeS() : state.timeS() + 1;
     }
 
     /** Its feed reads the stored log, and hears of no later entry. */

@@ -2,6 +2,7 @@ package dev.switchyard.simulator.check;
 
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
+import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.protocol.Bytes;
@@ -24,7 +25,7 @@ public final class AcceptedEvents {
     /** {@code served} counts the partition's batches with ticks so far, which leaves out jumps and backlogs. */
     record Acceptance(Usage event, int partition, long loggedAtS, long served, boolean backfilled) {}
 
-    record Backfilled(Usage event, int partition, long index) {}
+    record Backfilled(Usage event, int partition, long serial) {}
 
     private static final class Partition {
         Dictionary names = Dictionary.empty();
@@ -33,6 +34,7 @@ public final class AcceptedEvents {
         long nextBatch;
         long timeS;
         long served;
+        int backfills;
     }
 
     private final Settings settings;
@@ -63,11 +65,13 @@ public final class AcceptedEvents {
             partition.names = partition.names.with(batch.events());
             accept(number, new BlockReader(batch.events(), partition.names), false, listener);
             batch.parked().forEach(run -> accept(number, BlockReader.alone(run.events()), false, listener));
+            partition.backfills += batch.backfill().events().events().isEmpty() ? 0 : 1;
             accept(number, BlockReader.alone(batch.backfill().events()), true, listener);
             Advance advance = batch.advance();
             if (advance != null && advance.lastS() > partition.timeS) {
                 partition.timeS = advance.lastS();
                 partition.served++;
+                partition.backfills = 0;
             }
         }
     }
@@ -84,7 +88,8 @@ public final class AcceptedEvents {
             listener.accept(acceptance);
             byIdentity.computeIfAbsent(identity, key -> new ArrayList<>()).add(acceptance);
             if (late) {
-                backfilled.add(new Backfilled(event, partition, partitions.get(partition).index));
+                backfilled.add(new Backfilled(
+                        event, partition, Backfill.serial(timeS(partition), partitions.get(partition).backfills)));
                 continue;
             }
             for (long sizeS : settings.windowsS()) {

@@ -81,7 +81,7 @@ public final class AdjustmentsAreExact {
         Map<Cell, List<Usage>> cells = new LinkedHashMap<>();
         long cursor = book.cursor(partition);
         for (AcceptedEvents.Backfilled each : events.backfilled()) {
-            if (each.partition() == partition && each.index() <= cursor && billed.add(each)) {
+            if (each.partition() == partition && each.serial() <= cursor && billed.add(each)) {
                 for (long sizeS : settings.windowsS()) {
                     Cell cell = new Cell(
                             Window.containing(sizeS, each.event().timeS()),
