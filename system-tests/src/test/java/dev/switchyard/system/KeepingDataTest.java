@@ -157,7 +157,8 @@ class KeepingDataTest {
         Window lost = Window.containing(4, lostS);
         assertThat(user.statusOf(ClusterApi.path(lost))).isEqualTo(410);
         user.get(lost, "?incomplete=true&wait=20s");
-        String usage = HttpUser.usagePath("tenant-7", 4, firstS - 4, lost.endS());
+        String usage = HttpUser.usagePath(
+                "tenant-7", 4, Window.containing(4, firstS - 4).startS(), lost.endS());
         assertThat(user.statusOf(usage)).isEqualTo(410);
         assertThat(user.get(usage + "&incomplete=true").get("status").asText()).isEqualTo("incomplete");
         assertThat(user.statusOf(ClusterApi.path(Window.containing(4, rampedS)) + "/audit"))
