@@ -48,6 +48,7 @@ written before any code.
 | | [Backup](backup.md) | How is history restored without changing a sealed reply? |
 | | [Scale](scale.md) | What gives way first as machines are added? |
 | | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
+| | [Adjustments](adjustments.md) | How is a sealed window corrected exactly once? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
 | | [PostgreSQL sink](postgres-sink.md) | How does it keep up, and outlive a frozen copy? |

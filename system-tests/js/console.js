@@ -42,6 +42,7 @@ async function checkLookUp() {
   await page.getByLabel("Tenant").fill(`${tenant} `);
   await page.selectOption("#size", { index: 0 });
   await sees("#usage", "calls");
+  await sees("#usage", "+4,321");
 }
 
 async function checkPhone() {

@@ -83,6 +83,8 @@ abstract class OperationsCases {
         try {
             traffic.scheduleWithFixedDelay(
                     () -> operator.send(event(tenant, Instant.now(), "2.5")), 0, 300, TimeUnit.MILLISECONDS);
+            operator.post(
+                    "/v1/events?backfill=true", "application/json", event(tenant, "2020-01-01T00:00:00Z", "4321"));
             operator.command(new Command.Deploy("v2", null, Map.of("scale", "1000")));
             Command plan = new Command.RampStart(
                     "v2",
