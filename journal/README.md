@@ -8,6 +8,7 @@ written before any code.
 | Area | Entry | Question |
 | --- | --- | --- |
 | Logs | [Choice of log](choice-of-log.md) | Ratis, Kafka or BookKeeper? |
+| | [Few logs](few-logs.md) | What did real traffic cost, and should a partition be a Raft group? |
 | | [Rejoin gate](rejoin-gate.md) | How does a replica come back with an old or empty disk? |
 | | [Raft transport](raft-transport.md) | Ratis's gRPC, or our own? |
 | | [Restart](restart.md) | How does a start not depend on how much log is kept? |
