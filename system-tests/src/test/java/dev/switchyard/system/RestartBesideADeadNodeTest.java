@@ -1,0 +1,74 @@
+package dev.switchyard.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.cli.local.LocalCluster;
+import dev.switchyard.core.control.Status;
+import dev.switchyard.load.Load;
+import dev.switchyard.load.LoadPlan;
+import dev.switchyard.load.generate.Shape;
+import dev.switchyard.storage.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("long")
+class RestartBesideADeadNodeTest {
+    @Test
+    void killedNodesGoOnByThemselvesButOneWithAnOldDiskWaits() throws Exception {
+        try (TestCluster cluster = TestCluster.small().start();
+                Load load = Load.start(
+                        cluster.endpoints(),
+                        new LoadPlan(new Shape().prefix("load").tenants(200)).rate(2_000))) {
+            LocalCluster local = cluster.local();
+            Path old = cluster.dir().resolve("old-copy");
+            local.kill("node-3");
+            local.kill("node-2");
+            copy(local.data("node-2"), old);
+            local.start("node-2");
+            awaitProgress(cluster, "after-one");
+
+            local.killAll();
+            local.start("node-1");
+            local.start("node-2");
+            awaitProgress(cluster, "after-both");
+
+            local.kill("node-2");
+            Folders.delete(local.data("node-2"));
+            Files.move(old, local.data("node-2"));
+            local.start("node-2");
+            TestCluster.await(
+                    "every replica of node-2 waits for node-3",
+                    () -> cluster.status().waiting().stream()
+                            .filter(waiting -> waiting.waitingFor().equals(List.of("node-3")))
+                            .map(Status.Waiting::groups)
+                            .anyMatch(groups ->
+                                    groups.size() == cluster.settings().logs() + 2));
+
+            local.up();
+            assertThat(load.finish(Load.Until.SMALLEST_FINAL, Duration.ofMinutes(1))
+                            .requireExact()
+                            .events()
+                            .accepted())
+                    .isPositive();
+        }
+    }
+
+    private static void awaitProgress(TestCluster cluster, String id) {
+        HttpUser user = new HttpUser(cluster.api().withPatience(Duration.ofSeconds(60)));
+        user.awaitLogTime(Instant.now().plusSeconds(3));
+        assertThat(user.send(HttpUser.events(id, 20, Instant.now()))).isSubsetOf("accepted", "duplicate");
+    }
+
+    private static void copy(Path from, Path to) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}
