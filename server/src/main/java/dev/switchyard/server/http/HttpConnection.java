@@ -3,6 +3,7 @@ package dev.switchyard.server.http;
 import dev.switchyard.server.metrics.NodeMetrics;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +22,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Serves one connection's requests one at a time, so pipelined requests take effect and are answered in order. It stops
@@ -88,7 +91,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug("Closing the HTTP connection of {}", context.channel().remoteAddress(), cause);
+        boolean clientsFault = cause instanceof IOException || cause instanceof DecoderException;
+        LOG.atLevel(clientsFault ? Level.DEBUG : Level.ERROR)
+                .setCause(cause)
+                .log("Closing the HTTP connection of {}", context.channel().remoteAddress());
         context.close();
     }
 

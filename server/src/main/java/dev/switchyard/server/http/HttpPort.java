@@ -93,10 +93,13 @@ public final class HttpPort implements AutoCloseable {
 
     private void closeOverdue() {
         long nowNs = System.nanoTime();
-        channels.close(channel -> {
+        // Closing through the group would also close each connection that is added later.
+        for (Channel channel : channels) {
             HttpConnection connection = channel.pipeline().get(HttpConnection.class);
-            return connection != null && connection.isOverdue(nowNs);
-        });
+            if (connection != null && connection.isOverdue(nowNs)) {
+                channel.close();
+            }
+        }
     }
 
     /** A task that is merely queued would run before the next read. */

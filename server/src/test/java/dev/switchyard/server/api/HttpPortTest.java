@@ -241,6 +241,9 @@ class HttpPortTest {
                     assertThat(silent.send(sent).isClosedByServer()).isTrue();
                 }
             }
+            try (RawClient later = new RawClient(impatient.port)) {
+                assertThat(later.get("/healthz").status()).isEqualTo(200);
+            }
         }
     }
 
