@@ -56,3 +56,19 @@ one-core machines at 2M events/s, the handover back held acks for 1.1 to 2.0 s.
 
 Running made-up events through a new JVM was considered and not built. It would add to the start, and teach the compiler
 the wrong branches.
+
+## A closed connection starts the election
+
+The kernel closes a killed process's connections at once, yet followers waited a second of silence. Each node now keeps one call open
+to each node that leads a replica of its own, and gives that leader up when the call fails.
+
+Ratis refuses a pre-vote for 0.9 s after it heard a leader, and has no public way to start one. So the followers hold their own: each
+report says whether its replica has given the leader up, and once a majority has, the best log stands through the public call that a
+handover uses. That also removed the reflection on `changeToCandidate`. Ratis's timer remains for starts, and for whatever this misses.
+
+| `bench --rate 300000 --ramp none --seconds 20 --windows 10s,20s --kill`, 6 logs | Longest gap in acks, ms | Ack p99, ms |
+| --- | --- | --- |
+| Before | 1,164 | 939 |
+| After | 277 | 95 |
+
+One run each, on two 8-core VMs of one kind. A frozen leader is still given up after five silent ticks.

@@ -47,6 +47,18 @@ jumps between majorities that need not overlap. This was not reproduced. Moves g
 - That fix made the seed pass, and was incomplete: the direct test of the same story still hung. After a full restart nobody
   knows what is committed, so the old id was never proven dead. A list that names the same node under a later id now proves it.
 
+## A restart within one boot
+
+With one machine dead, any restart of a second stopped their groups until an operator came. A replica now notes its term and last
+entry in a mapped page under `/dev/shm`, before each vote and acknowledgement. A start that finds that entry on its disk has
+forgotten nothing. These were reasoned, not measured:
+
+- **Noting the entry before each flush** covers leader and follower in one place. But a kill between the note and the write leaves the disk
+  behind the note, and the replica then waits for nothing. So a follower notes before its reply, and a leader when a follower's reply arrives.
+- **The note alone is not enough.** A machine can be replaced under the same name, and come back with a disk and a note that agree with
+  each other. So each start without proof draws an incarnation, which the gate's questions carry to every peer, and a proof needs one peer that
+  knows no later one. That costs no availability, since a quorum needs a peer anyway. `SameBootTest` has this case.
+
 ## Not shown here
 
-These tests stop hosts inside one process, so they never lose unsynced writes. The model covers three fixed members, not moves.
+These tests stop hosts inside one process, so they never lose unsynced writes. The model covers three fixed members, not moves. The simulator has no gate.

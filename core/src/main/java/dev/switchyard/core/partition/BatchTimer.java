@@ -2,7 +2,7 @@ package dev.switchyard.core.partition;
 
 /**
  * Says when a batch is due. A steady stream gets one each beat. Senders that wait for their answers before they send more
- * fall silent early in each wait, which then gains nothing, so it shrinks until it is about as long as their round trip.
+ * fall silent early in each wait, which then gains nothing, so it shrinks to about twice their round trip.
  */
 final class BatchTimer {
     private static final long LEAST_WAIT_MS = 4;

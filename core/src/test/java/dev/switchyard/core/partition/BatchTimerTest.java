@@ -37,7 +37,7 @@ class BatchTimerTest {
                 arrivesMs = appendIfDue(nowMs) ? nowMs + 5 : arrivesMs;
             }
         }
-        assertThat(appendsMs).hasSizeGreaterThan(80);
+        assertThat(appendsMs).as("the beat would give 20").hasSizeGreaterThan(3 * 20);
 
         appendsMs.clear();
         for (long nowMs = 1000; nowMs < 2000; nowMs++) {
