@@ -41,6 +41,17 @@ public final class Encoder {
         return this;
     }
 
+    public static void putFixedAt(byte[] array, int offset, long value) {
+        LONG.set(array, offset, value);
+    }
+
+    /** Appends bytes for the caller to fill in the array that it returns, which has room for a word after them. */
+    public byte[] extend(int length) {
+        reserve(length + Long.BYTES);
+        size += length;
+        return array;
+    }
+
     /** The low 3 bytes. */
     public Encoder putMedium(int value) {
         putFixed(value);

@@ -32,7 +32,6 @@ public final class EventFormat {
     static final int UUID_CHARS = 36;
 
     private static final long MAX_SECONDS = Long.MAX_VALUE / NANOS_PER_SECOND - 1;
-    private static final long ONES = 0x0101010101010101L;
 
     private EventFormat() {}
 
@@ -60,10 +59,10 @@ public final class EventFormat {
     /** The id must not be empty. */
     public static void writeId(Encoder out, byte[] id, int offset, int length) {
         if (hasUuidDashes(id, offset, length)) {
-            long first = hex(Decoder.fixedAt(id, offset));
-            long second = hex(aroundDash(id, offset + 13));
-            long third = hex(aroundDash(id, offset + 23));
-            long fourth = hex(Decoder.fixedAt(id, offset + 28));
+            long first = Words.hex(Decoder.fixedAt(id, offset));
+            long second = Words.hex(aroundDash(id, offset + 13));
+            long third = Words.hex(aroundDash(id, offset + 23));
+            long fourth = Words.hex(Decoder.fixedAt(id, offset + 28));
             if ((first | second | third | fourth) >= 0) {
                 out.putByte(0).putFixed(first | second << 32).putFixed(third | fourth << 32);
                 return;
@@ -88,10 +87,10 @@ public final class EventFormat {
 
     static boolean isUuid(byte[] id, int at, int length) {
         return hasUuidDashes(id, at, length)
-                && (hex(Decoder.fixedAt(id, at))
-                                | hex(aroundDash(id, at + 13))
-                                | hex(aroundDash(id, at + 23))
-                                | hex(Decoder.fixedAt(id, at + 28)))
+                && (Words.hex(Decoder.fixedAt(id, at))
+                                | Words.hex(aroundDash(id, at + 13))
+                                | Words.hex(aroundDash(id, at + 23))
+                                | Words.hex(Decoder.fixedAt(id, at + 28)))
                         >= 0;
     }
 
@@ -106,16 +105,5 @@ public final class EventFormat {
     /** The four characters on each side of a dash. */
     private static long aroundDash(byte[] id, int dash) {
         return (Decoder.fixedAt(id, dash - 4) & 0xFFFFFFFFL) | Decoder.fixedAt(id, dash + 1) << 32;
-    }
-
-    /** The four bytes that eight lower-case hex digits spell, both with the first lowest; or -1 for any other text. */
-    private static long hex(long text) {
-        long letters = (text >>> 6) & ONES;
-        long digits = ((text & ONES * 0x0F) + letters * 9) & ONES * 0x0F;
-        // Only the right characters come back when the digits are spelled again.
-        long spelled = digits + ONES * '0' + (((digits + ONES * 6) >>> 4) & ONES) * ('a' - '0' - 10);
-        long pairs = (digits << 4 | digits >>> 8) & 0x00FF00FF00FF00FFL;
-        long quads = (pairs | pairs >>> 8) & 0x0000FFFF0000FFFFL;
-        return spelled == text ? (quads | quads >>> 16) & 0xFFFFFFFFL : -1;
     }
 }

@@ -23,7 +23,9 @@ public final class EventReader {
     private int sourceLength;
     private int idOffset;
     private int idLength;
-    private boolean packedId;
+    /** As it is written: 0 for a UUID. */
+    private int storedIdLength;
+
     private int restOffset;
     private int restLength;
 
@@ -70,9 +72,8 @@ public final class EventReader {
         sourceLength = id - sourceOffset;
         idOffset = id + 1;
         // Without a branch, since kinds of id may be mixed at random.
-        int packed = (length - 1) >>> 31;
-        packedId = packed != 0;
-        idLength = length + packed * EventFormat.UUID_BYTES;
+        idLength = length + ((length - 1) >>> 31) * EventFormat.UUID_BYTES;
+        storedIdLength = length;
         in.skip(idOffset + idLength - tenant);
         return true;
     }
@@ -84,35 +85,39 @@ public final class EventReader {
         meterOffset = in.skip(meterLength);
         sourceLength = in.getInt();
         sourceOffset = in.skip(sourceLength);
-        int length = in.getInt();
-        packedId = length == 0;
-        idLength = packedId ? EventFormat.UUID_BYTES : length;
+        storedIdLength = in.getInt();
+        idLength = hasPackedId() ? EventFormat.UUID_BYTES : storedIdLength;
         idOffset = in.skip(idLength);
     }
 
     /** Whether an event from outside keeps the limits and spells its identity in the one allowed way. */
     public boolean isValid() {
-        return isName(tenantOffset, tenantLength)
-                && isName(meterOffset, meterLength)
-                && isName(sourceOffset, sourceLength)
-                && isValidBesideNames();
+        return hasValidNames() && (hasPackedId() || isTextId(array, idOffset, idLength)) && hasValidValueAndRest();
     }
 
-    /** The part of {@link #isValid} that is left when the tenant, meter and source have been seen before. */
-    public boolean isValidBesideNames() {
-        return (packedId || (isName(idOffset, idLength) && !EventFormat.isUuid(array, idOffset, idLength)))
-                && value.fits(Amount.MAX_DIGITS)
-                && restLength <= EventFormat.MAX_REST_BYTES;
+    /** The tenant, the meter and the source. */
+    public boolean hasValidNames() {
+        return isName(array, tenantOffset, tenantLength)
+                && isName(array, meterOffset, meterLength)
+                && isName(array, sourceOffset, sourceLength);
     }
 
-    private boolean isName(int offset, int length) {
-        if (length == 0 || length > EventFormat.MAX_NAME_BYTES) {
-            return false;
-        }
-        return Words.isAscii(array, offset, length) || isUtf8(offset, length);
+    public boolean hasValidValueAndRest() {
+        return value.fits(Amount.MAX_DIGITS) && restLength <= EventFormat.MAX_REST_BYTES;
     }
 
-    private boolean isUtf8(int offset, int length) {
+    /** Whether it is a valid id that should not have been packed. */
+    public static boolean isTextId(byte[] array, int offset, int length) {
+        return isName(array, offset, length) && !EventFormat.isUuid(array, offset, length);
+    }
+
+    private static boolean isName(byte[] array, int offset, int length) {
+        return length > 0
+                && length <= EventFormat.MAX_NAME_BYTES
+                && (Words.isAscii(array, offset, length) || isUtf8(array, offset, length));
+    }
+
+    private static boolean isUtf8(byte[] array, int offset, int length) {
         try {
             return UTF_8.newDecoder()
                     .decode(ByteBuffer.wrap(array, offset, length))
@@ -158,7 +163,12 @@ public final class EventReader {
     }
 
     public boolean hasPackedId() {
-        return packedId;
+        return storedIdLength == 0;
+    }
+
+    /** 0 for a packed id. */
+    public int storedIdLength() {
+        return storedIdLength;
     }
 
     public int idOffset() {
@@ -207,7 +217,7 @@ public final class EventReader {
     }
 
     public String id() {
-        return EventFormat.idText(array, idOffset, idLength, packedId);
+        return EventFormat.idText(array, idOffset, idLength, hasPackedId());
     }
 
     public int meterLength() {

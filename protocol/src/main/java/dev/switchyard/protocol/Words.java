@@ -70,4 +70,15 @@ public final class Words {
         long last = at(one, oneOffset + done) ^ at(other, otherOffset + done);
         return (difference | (last & mask(length - done))) == 0;
     }
+
+    /** The four bytes that eight lower-case hex digits spell, both with the first lowest; or -1 for any other text. */
+    public static long hex(long text) {
+        long letters = (text >>> 6) & ONES;
+        long digits = ((text & ONES * 0x0F) + letters * 9) & ONES * 0x0F;
+        // Only the right characters come back when the digits are spelled again.
+        long spelled = digits + ONES * '0' + (((digits + ONES * 6) >>> 4) & ONES) * ('a' - '0' - 10);
+        long pairs = (digits << 4 | digits >>> 8) & 0x00FF00FF00FF00FFL;
+        long quads = (pairs | pairs >>> 8) & 0x0000FFFF0000FFFFL;
+        return spelled == text ? (quads | quads >>> 16) & 0xFFFFFFFFL : -1;
+    }
 }

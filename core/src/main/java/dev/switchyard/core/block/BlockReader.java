@@ -90,18 +90,19 @@ public final class BlockReader {
     public void fingerprintAll(IdentityKey key, Fingerprints into) {
         long[] bySeries = names.series().hashes(key.series);
         long[] bySource = names.sources().hashes(key.source);
+        IdentityParts parts = new IdentityParts(Math.min(count, MAX_STRETCH));
         int idStart = ids.offset();
         while (nextStretch() > 0) {
             prefetch(bySeries);
+            parts.clear();
             for (int event = stretchStart; event < stretchEnd; event++) {
                 int name = 2 * series.getInt(event);
                 int source = 2 * sources.getInt(event);
-                int length = idLength(event);
                 long high = bySeries[name] + bySource[source];
                 long low = bySeries[name + 1] + bySource[source + 1];
-                key.fingerprint(high, low, ids.array(), idStart, length, hasPackedId(event), into);
-                idStart += length;
+                idStart += parts.add(high, low, idStart, idLengths.getInt(event));
             }
+            parts.fingerprint(key, ids.array(), into);
         }
     }
 

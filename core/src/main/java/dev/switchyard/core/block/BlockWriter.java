@@ -7,6 +7,7 @@ import dev.switchyard.protocol.EventReader;
 /** Writes a run of {@link EventBlock}s that share their numbering. It checks each name once, when it first meets it. */
 public final class BlockWriter {
     private static final int PREFETCH = 256;
+    private static final int[] FIRST = {0};
 
     private final Numbering series = new Numbering();
     private final Numbering sources = new Numbering();
@@ -23,7 +24,7 @@ public final class BlockWriter {
         single.scan(new Bytes(event.array(), event.offset(), event.length()), fingerprints);
         number(single);
         if (single.bucket(0) != ScannedRun.INVALID) {
-            add(single, 0);
+            add(single, FIRST, 1);
         }
         return single.bucket(0);
     }
@@ -47,7 +48,7 @@ public final class BlockWriter {
         long source = sources.find(run.sourceHashes.high(event), run.sourceHashes.low(event));
         if (found == Numbering.ABSENT || source == Numbering.ABSENT) {
             EventReader names = run.reread(event);
-            if (!names.isValid()) {
+            if (!names.hasValidNames()) {
                 run.buckets[event] = ScannedRun.INVALID;
                 return;
             }
@@ -79,20 +80,9 @@ public final class BlockWriter {
                 0);
     }
 
-    /** Appends a valid event of the run that this writer has just numbered. */
-    public void add(ScannedRun run, int event) {
-        int[] places = run.places;
-        int at = ScannedRun.PLACES * event;
-        columns.addNames(run.series[event], run.sources[event]);
-        columns.addTime(run.timesNanos()[event]);
-        columns.addId(run.array, places[at + ScannedRun.ID], run.idLength(event), run.hasPackedId(event));
-        if (places[at + ScannedRun.SCALE] == ColumnWriter.WIDE) {
-            columns.addAmount(run.reread(event).value());
-        } else {
-            columns.addNarrowAmount(places[at + ScannedRun.SCALE], run.unscaled[event]);
-        }
-        int sender = run.sources[event] * 31 + places[at + ScannedRun.METER_HINT];
-        columns.rests.add(run.array, places[at + ScannedRun.REST], places[at + ScannedRun.REST_LENGTH], sender);
+    /** Appends some valid events of the run that this writer has just numbered. */
+    public void add(ScannedRun run, int[] chosen, int count) {
+        columns.add(run, chosen, count);
     }
 
     /** About how large the block is so far. */

@@ -39,6 +39,26 @@ final class ColumnWriter {
     private final Encoder out = new Encoder();
     private long timeUnitNanos = 1_000_000;
 
+    /** A column at a time, so that each loop is short and its branches always go one way. */
+    void add(ScannedRun run, int[] chosen, int count) {
+        series.addAll(run.series, chosen, count);
+        sources.addAll(run.sources, chosen, count);
+        idLengths.addAll(run.storedIdLengths, chosen, count);
+        scales.addAll(run.scales, chosen, count);
+        long[] timesNanos = run.timesNanos();
+        for (int i = 0; i < count; i++) {
+            int event = chosen[i];
+            addTime(timesNanos[event]);
+            digits.add(run.scales[event] == WIDE ? placeWide(run.reread(event).value()) : run.digits[event]);
+            ids.putRaw(run.array, run.ids.idOffsets[event], run.ids.idLengths[event]);
+        }
+        for (int i = 0; i < count; i++) {
+            int event = chosen[i];
+            int sender = run.sources[event] * 31 + run.meterHints[event];
+            rests.add(run.array, run.restOffsets[event], run.starts[event + 1] - run.restOffsets[event], sender);
+        }
+    }
+
     void addNames(int seriesNumber, int sourceNumber) {
         series.add(seriesNumber);
         sources.add(sourceNumber);
@@ -52,21 +72,18 @@ final class ColumnWriter {
     }
 
     void addAmount(Amount amount) {
-        if (amount.isNarrow()) {
-            addNarrowAmount(scaleOf(amount), amount.unscaled());
-        } else {
-            addNarrowAmount(WIDE, wideAmounts.size());
-            amount.write(wideAmounts);
-        }
+        scales.add(scaleOf(amount));
+        digits.add(amount.isNarrow() ? amount.unscaled() : placeWide(amount));
+    }
+
+    private int placeWide(Amount amount) {
+        int place = wideAmounts.size();
+        amount.write(wideAmounts);
+        return place;
     }
 
     static int scaleOf(Amount amount) {
         return !amount.isNarrow() ? WIDE : amount.isAbsent() ? ABSENT : amount.scale();
-    }
-
-    void addNarrowAmount(int scale, long unscaled) {
-        scales.add(scale);
-        digits.add(unscaled);
     }
 
     void addId(byte[] array, int offset, int length, boolean packed) {
@@ -88,7 +105,8 @@ final class ColumnWriter {
         out.putVarint(series.size());
         series.writeTo(out);
         sources.writeTo(out);
-        writeTimes();
+        times.writeTo(out.putVarint(timeUnitNanos), timeUnitNanos);
+        timeUnitNanos = 1_000_000;
         scales.writeTo(out);
         digits.writeTo(out);
         move(wideAmounts);
@@ -96,14 +114,6 @@ final class ColumnWriter {
         move(ids);
         rests.writeTo(out);
         return out.putFixed(0).bytes();
-    }
-
-    private void writeTimes() {
-        for (long unit = timeUnitNanos; unit > 1; unit /= 1000) {
-            times.divideByThousand();
-        }
-        times.writeTo(out.putVarint(timeUnitNanos));
-        timeUnitNanos = 1_000_000;
     }
 
     private void move(Encoder column) {

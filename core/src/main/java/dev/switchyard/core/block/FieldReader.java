@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class FieldReader {
     private final RestNames names;
     private final Bytes prefix;
+    private final boolean hex;
     private final Bytes texts;
     private final PackedNumbers kinds;
     private final PackedNumbers numbers;
@@ -23,6 +24,7 @@ final class FieldReader {
         this.names = names;
         this.rows = rows;
         prefix = in.getBytes();
+        hex = in.getBoolean();
         texts = in.getBytes();
         kinds = new PackedNumbers(in, rows);
         numbers = new PackedNumbers(in, rows);
@@ -68,7 +70,10 @@ final class FieldReader {
             known = findStarts();
             starts = known;
         }
-        return out.putRaw(prefix).putRaw(texts.array(), texts.offset() + known[row], known[row + 1] - known[row]);
+        out.putRaw(prefix);
+        return hex
+                ? Nibbles.unpack(texts, known[row], known[row + 1], out)
+                : out.putRaw(texts.array(), texts.offset() + known[row], known[row + 1] - known[row]);
     }
 
     private int[] findStarts() {

@@ -1,5 +1,6 @@
 package dev.switchyard.core.block;
 
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Words;
 import java.util.Arrays;
@@ -9,6 +10,7 @@ import java.util.Arrays;
  *
  * <pre>
  * prefix   bytes that every text starts with
+ * hex      a boolean: whether the texts are packed as {@link Nibbles}
  * texts    bytes of the texts, without that prefix, and a STRING also without its quotes
  * kinds    numbers: WORD, STRING, JSON, or DECIMAL plus a scale
  * numbers  the number of a common word; the whole length of a text; or a decimal's digits
@@ -104,17 +106,13 @@ final class FieldWriter {
     }
 
     /** Empties the field. */
-    void writeTo(Encoder out) {
-        int textCount = 0;
-        for (int row = 0; prefixLength > 0 && row < kinds.size(); row++) {
-            textCount += isText(kinds.get(row)) ? 1 : 0;
-        }
+    void writeTo(Encoder out, Encoder scratch) {
         out.putBytes(texts.array(), 0, prefixLength);
-        out.putVarint(texts.size() - (long) textCount * prefixLength);
-        if (prefixLength == 0) {
-            out.putRaw(texts.bytes());
-        } else {
-            writeWithoutPrefix(out);
+        Bytes tails = prefixLength == 0 ? texts.bytes() : withoutPrefix(scratch);
+        int start = out.size();
+        if (!Nibbles.pack(tails, out.putBoolean(true).putVarint(Nibbles.bytesFor(tails.length())))) {
+            out.truncate(start);
+            out.putBoolean(false).putBytes(tails);
         }
         kinds.writeTo(out);
         numbers.writeTo(out);
@@ -123,7 +121,8 @@ final class FieldWriter {
         prefixLength = 0;
     }
 
-    private void writeWithoutPrefix(Encoder out) {
+    private Bytes withoutPrefix(Encoder out) {
+        out.truncate(0);
         int from = 0;
         for (int row = 0; row < kinds.size(); row++) {
             if (isText(kinds.get(row))) {
@@ -132,6 +131,7 @@ final class FieldWriter {
                 from += length;
             }
         }
+        return out.bytes();
     }
 
     /** Lets go of the buffers of an empty field. */

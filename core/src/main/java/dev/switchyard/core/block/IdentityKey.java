@@ -3,7 +3,6 @@ package dev.switchyard.core.block;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.switchyard.core.partition.Fingerprints;
-import dev.switchyard.protocol.Decoder;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -21,8 +20,8 @@ public final class IdentityKey {
 
     final Pair series;
     final Pair source;
-    private final Pair textId;
-    private final Pair whole;
+    final Pair textId;
+    final Pair whole;
 
     public IdentityKey(long highSeed, long lowSeed) {
         List<Pair> pairs = LongStream.range(0, 4)
@@ -36,16 +35,5 @@ public final class IdentityKey {
 
     private static Hasher64 derive(long seed, long part) {
         return Hashing.komihash5_0(Hashing.komihash5_0(seed).hashLongToLong(part));
-    }
-
-    /** The names are given as the sums of their series' and source's hashes. */
-    void fingerprint(
-            long namesHigh, long namesLow, byte[] id, int offset, int length, boolean packed, Fingerprints into) {
-        long first = packed ? Decoder.fixedAt(id, offset) : textId.high.hashBytesToLong(id, offset, length);
-        long second =
-                packed ? Decoder.fixedAt(id, offset + Long.BYTES) : textId.low.hashBytesToLong(id, offset, length);
-        into.add(
-                whole.high.hashLongLongLongToLong(namesHigh, first, second),
-                whole.low.hashLongLongLongToLong(namesLow, first, second));
     }
 }

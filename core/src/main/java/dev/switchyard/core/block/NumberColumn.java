@@ -26,6 +26,22 @@ final class NumberColumn {
         size++;
     }
 
+    void addAll(int[] from, int[] chosen, int count) {
+        int done = 0;
+        while (done < count && !varied) {
+            add(from[chosen[done++]]);
+        }
+        if (done < count && size + count > values.length) {
+            values = Arrays.copyOf(values, 2 * (size + count));
+        }
+        long[] into = values;
+        int shift = size - done;
+        for (int i = done; i < count; i++) {
+            into[shift + i] = from[chosen[i]];
+        }
+        size = shift + count;
+    }
+
     private void vary(long value) {
         varied = true;
         values = size < values.length ? values : new long[2 * size + 8];
@@ -41,45 +57,51 @@ final class NumberColumn {
         return varied ? values[row] : first;
     }
 
-    /** Each number must be a multiple of a thousand. */
-    void divideByThousand() {
-        first /= 1000;
-        for (int row = 0; varied && row < size; row++) {
-            values[row] /= 1000;
-        }
-    }
-
     /** Empties the column. */
     void writeTo(Encoder out) {
+        writeTo(out, 1);
+    }
+
+    /** Writes each number divided by a unit, of which it must be a multiple. */
+    void writeTo(Encoder out, long unit) {
         long least = first;
         long most = first;
-        for (int row = 0; varied && row < size; row++) {
-            least = Math.min(least, values[row]);
-            most = Math.max(most, values[row]);
+        long[] all = values;
+        for (int row = 0, rows = varied ? size : 0; row < rows; row++) {
+            least = Math.min(least, all[row]);
+            most = Math.max(most, all[row]);
         }
-        int width = PackedNumbers.widthFor(most - least);
-        out.putSigned(least).putByte(width);
+        int width = PackedNumbers.widthFor(most / unit - least / unit);
+        out.putSigned(least / unit).putByte(width);
         if (width > 0) {
-            pack(out, least, width);
+            pack(out, least, unit, width);
         }
         size = 0;
         varied = false;
     }
 
-    private void pack(Encoder out, long least, int width) {
-        int end = out.size() + PackedNumbers.bytes(size, width);
+    private void pack(Encoder out, long least, long unit, int width) {
+        // A division that leaves no remainder is a shift and a multiplication.
+        int twos = Long.numberOfTrailingZeros(unit);
+        long inverse = inverseOf(unit >>> twos);
+        int start = out.size();
+        byte[] into = out.extend(PackedNumbers.bytes(size, width));
+        long[] all = values;
         long word = 0;
-        int bits = 0;
-        for (int row = 0; row < size; row++) {
-            long value = values[row] - least;
-            word |= value << bits;
-            bits += width;
-            if (bits >= Long.SIZE) {
-                out.putFixed(word);
-                bits -= Long.SIZE;
-                word = bits == 0 ? 0 : value >>> (width - bits);
-            }
+        for (int row = 0, bit = 0; row < size; row++, bit += width) {
+            word |= (((all[row] - least) >>> twos) * inverse) << (bit & 7);
+            Encoder.putFixedAt(into, start + (bit >>> 3), word);
+            int half = (((bit & 7) + width) & ~7) / 2;
+            word = word >>> half >>> half;
         }
-        out.putFixed(word).truncate(end);
+    }
+
+    /** Modulo 2 to the 64th, by Newton's method. */
+    private static long inverseOf(long odd) {
+        long inverse = odd;
+        while (odd * inverse != 1) {
+            inverse *= 2 - odd * inverse;
+        }
+        return inverse;
     }
 }

@@ -135,7 +135,7 @@ final class RestWriter {
         for (Shape shape : used) {
             out.putVarint(shape.number).putVarint(shape.rows);
             for (FieldWriter field : shape.fields) {
-                field.writeTo(out);
+                field.writeTo(out, scratch);
             }
             shape.rows = 0;
         }

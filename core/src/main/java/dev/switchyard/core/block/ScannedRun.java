@@ -8,36 +8,31 @@ import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Partitioner;
 import java.util.Arrays;
 
-/** A run of events in {@link EventFormat}, read once: where each event's fields lie, and the hashes of its names. */
+/** A run of events in {@link EventFormat}, read once into columns: where each field lies, and the hashes of the names. */
 public final class ScannedRun {
     /** The {@link #bucket} of an event that breaks a limit. */
     public static final int INVALID = -1;
 
-    /** Each event has this many ints in {@link #places}. */
-    static final int PLACES = 7;
-
-    static final int START = 0;
-    static final int ID = 2;
-    static final int ID_LENGTH = 3;
-    static final int REST = 4;
-    static final int REST_LENGTH = 5;
-    static final int SCALE = 6;
-    /** A cheap hash of the meter. */
-    static final int METER_HINT = 1;
-
     final Fingerprints seriesHashes = new Fingerprints();
     final Fingerprints sourceHashes = new Fingerprints();
+    final IdentityParts ids = new IdentityParts(0);
     byte[] array = Bytes.EMPTY.array();
-    int[] places = new int[0];
-    long[] unscaled = new long[0];
-    /** Each of these is set by {@link BlockWriter#number}, unless the bucket is invalid already. */
-    int[] buckets = new int[0];
+    int[] storedIdLengths = {};
+    int[] scales = {};
+    long[] digits = {};
+    int[] restOffsets = {};
+    /** Where each event starts, and then where the last ends. A rest is the end of its event. */
+    int[] starts = {0};
+    /** Cheap hashes of the meters. */
+    int[] meterHints = {};
 
-    int[] series = new int[0];
-    int[] sources = new int[0];
+    // {@link BlockWriter#number} sets these, unless the bucket is invalid already.
+    int[] buckets = {};
+    int[] series = {};
+    int[] sources = {};
 
     private final IdentityKey key;
-    private long[] timesNanos = new long[0];
+    private long[] timesNanos = {};
     private int count;
 
     public ScannedRun(IdentityKey key) {
@@ -49,45 +44,58 @@ public final class ScannedRun {
         array = run.array();
         seriesHashes.clear();
         sourceHashes.clear();
+        ids.clear();
         count = 0;
         for (EventReader event = new EventReader(run); event.next(); count++) {
             if (count == buckets.length) {
-                grow(Math.max(1, 2 * count));
+                grow(2 * count + 1);
             }
-            note(event);
-            key.series.hash(array, event.keyOffset(), event.seriesLength(), seriesHashes);
-            key.source.hash(array, event.sourceKeyOffset(), event.sourceKeyLength(), sourceHashes);
+            note(event, count);
+            hashNames(event, count);
         }
-        for (int i = 0; i < count; i++) {
-            key.fingerprint(
-                    seriesHashes.high(i) + sourceHashes.high(i),
-                    seriesHashes.low(i) + sourceHashes.low(i),
-                    array,
-                    places[PLACES * i + ID],
-                    idLength(i),
-                    hasPackedId(i),
-                    fingerprints);
-        }
+        starts[count] = run.end();
+        ids.fingerprint(key, array, fingerprints);
+        checkTextIds();
     }
 
-    private void note(EventReader event) {
-        int at = PLACES * count;
-        places[at + START] = event.offset();
-        places[at + ID] = event.idOffset();
-        places[at + ID_LENGTH] = event.hasPackedId() ? ColumnWriter.PACKED_ID : event.idLength();
-        places[at + REST] = event.restOffset();
-        places[at + REST_LENGTH] = event.restLength();
-        places[at + SCALE] = ColumnWriter.scaleOf(event.value());
-        places[at + METER_HINT] = event.meterLength() * 257 + array[event.sourceKeyOffset() - 1];
-        unscaled[count] = event.value().unscaled();
-        timesNanos[count] = event.timeNanos();
-        buckets[count] = event.isValidBesideNames() ? 0 : INVALID;
+    private void note(EventReader event, int i) {
+        starts[i] = event.offset();
+        timesNanos[i] = event.timeNanos();
+        storedIdLengths[i] = event.storedIdLength();
+        scales[i] = ColumnWriter.scaleOf(event.value());
+        digits[i] = event.value().unscaled();
+        restOffsets[i] = event.restOffset();
+        meterHints[i] = event.meterLength() * 257 + array[event.sourceKeyOffset() - 1];
+        buckets[i] = event.hasValidValueAndRest() ? 0 : INVALID;
+    }
+
+    private void hashNames(EventReader event, int i) {
+        key.series.hash(array, event.keyOffset(), event.seriesLength(), seriesHashes);
+        key.source.hash(array, event.sourceKeyOffset(), event.sourceKeyLength(), sourceHashes);
+        ids.add(
+                seriesHashes.high(i) + sourceHashes.high(i),
+                seriesHashes.low(i) + sourceHashes.low(i),
+                event.idOffset(),
+                event.storedIdLength());
+    }
+
+    private void checkTextIds() {
+        for (int text = 0; text < ids.textCount; text++) {
+            int i = ids.textIds[text];
+            if (!EventReader.isTextId(array, ids.idOffsets[i], ids.idLengths[i])) {
+                buckets[i] = INVALID;
+            }
+        }
     }
 
     private void grow(int size) {
-        places = Arrays.copyOf(places, PLACES * size);
-        unscaled = Arrays.copyOf(unscaled, size);
+        starts = Arrays.copyOf(starts, size + 1);
         timesNanos = Arrays.copyOf(timesNanos, size);
+        storedIdLengths = Arrays.copyOf(storedIdLengths, size);
+        scales = Arrays.copyOf(scales, size);
+        digits = Arrays.copyOf(digits, size);
+        restOffsets = Arrays.copyOf(restOffsets, size);
+        meterHints = Arrays.copyOf(meterHints, size);
         buckets = Arrays.copyOf(buckets, size);
         series = new int[size];
         sources = new int[size];
@@ -108,24 +116,13 @@ public final class ScannedRun {
     }
 
     public int shift(int event, Partitioner partitioner) {
-        return partitioner.shift(array, places[PLACES * event + ID], idLength(event));
+        return partitioner.shift(array, ids.idOffsets[event], ids.idLengths[event]);
     }
 
     /** A new reader that stands at the event. */
     public EventReader reread(int event) {
-        int at = PLACES * event;
-        int start = places[at + START];
-        EventReader reader =
-                new EventReader(new Bytes(array, start, places[at + REST] + places[at + REST_LENGTH] - start));
+        EventReader reader = new EventReader(new Bytes(array, starts[event], starts[event + 1] - starts[event]));
         reader.next();
         return reader;
-    }
-
-    boolean hasPackedId(int event) {
-        return places[PLACES * event + ID_LENGTH] == ColumnWriter.PACKED_ID;
-    }
-
-    int idLength(int event) {
-        return hasPackedId(event) ? EventFormat.UUID_BYTES : places[PLACES * event + ID_LENGTH];
     }
 }

@@ -40,6 +40,7 @@ final class Admission {
     private final ScannedRun run;
     private final Fingerprints fingerprints = new Fingerprints();
     private boolean[] valid = new boolean[256];
+    private int[] kept = new int[256];
     private boolean[] inTime = new boolean[256];
     private boolean[] remembered = new boolean[256];
     private @Nullable Search search;
@@ -72,6 +73,7 @@ final class Admission {
         run.scan(events, fingerprints);
         if (run.count() > valid.length) {
             valid = new boolean[2 * run.count()];
+            kept = new int[valid.length];
             inTime = new boolean[valid.length];
             remembered = new boolean[valid.length];
         }
@@ -159,10 +161,11 @@ final class Admission {
     /** Puts each event that counts in its block. Those whose window has not opened are parked. */
     private void keepAccepted(byte[] codes, long unopenedNanos) {
         long[] timesNanos = run.timesNanos();
+        int count = 0;
         for (int i = 0; i < codes.length; i++) {
             boolean early = timesNanos[i] >= unopenedNanos;
             if (codes[i] == Verdict.ACCEPTED.code() && !early) {
-                block.add(run, i);
+                kept[count++] = i;
             } else if (codes[i] == Verdict.ACCEPTED.code()) {
                 park(run.reread(i));
             } else if (codes[i] == Verdict.ADJUSTED.code()) {
@@ -171,6 +174,7 @@ final class Admission {
                 parking.giveBack(run.reread(i));
             }
         }
+        block.add(run, kept, count);
     }
 
     private void park(EventReader event) {

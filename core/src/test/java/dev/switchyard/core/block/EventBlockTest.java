@@ -10,8 +10,11 @@ import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -119,6 +122,29 @@ class EventBlockTest {
     }
 
     @Test
+    void aColumnOfAnyWidthAndUnitGivesBackItsNumbers() {
+        Random random = new Random(4);
+        NumberColumn column = new NumberColumn();
+        for (int round = 0; round < 2000; round++) {
+            long unit = List.of(1L, 1000L, 1_000_000L).get(round % 3);
+            int shift = round % 64;
+            long[] numbers = random.longs(1 + random.nextInt(40))
+                    .map(number -> (number >> shift) / unit * unit)
+                    .toArray();
+            Arrays.stream(numbers).forEach(column::add);
+            Encoder out = new Encoder();
+            column.writeTo(out, unit);
+
+            PackedNumbers stored =
+                    new PackedNumbers(new Decoder(out.putFixed(-1).bytes()), numbers.length);
+            assertThat(IntStream.range(0, numbers.length)
+                            .mapToLong(row -> stored.get(row) * unit)
+                            .toArray())
+                    .isEqualTo(numbers);
+        }
+    }
+
+    @Test
     void aJobMayKeepAndChangeTheDataOfAnEvent() {
         List<Sample> written =
                 List.of(withRest("{\"data\":{\"k\":1,\"l\":2}}"), withRest("{\"data\":{\"k\":3,\"l\":4}}"));
@@ -135,7 +161,7 @@ class EventBlockTest {
     }
 
     @Test
-    void anOrdinaryEventWithFourFieldsOfDataTakesUnder40Bytes() {
+    void anOrdinaryEventWithFourFieldsOfDataTakesUnder32Bytes() {
         Random random = new Random(3);
         List<Sample> written = IntStream.range(0, 20_000)
                 .mapToObj(i -> new Sample(
@@ -149,7 +175,7 @@ class EventBlockTest {
                                 .formatted(i % 7, i % 3 == 0, random.nextInt(), random.nextInt(4096))))
                 .toList();
 
-        assertThat(block(writer, written, true, new Fingerprints()).bytes()).isLessThan(40 * written.size());
+        assertThat(block(writer, written, true, new Fingerprints()).bytes()).isLessThan(32 * written.size());
     }
 
     private static void assertReadsAs(Map<?, ?> rest, BlockReader reader) {
