@@ -30,7 +30,7 @@ final class Screen implements AutoCloseable {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
     private int touched;
 
-    private Screen(long expected) {
+    Screen(long expected) {
         lines = bytesFor(expected) / LINE_BYTES;
         memory = OffHeap.zeroed(lines * LINE_BYTES);
     }
@@ -39,24 +39,23 @@ final class Screen implements AutoCloseable {
         return Math.max(LEAST_LINES, entries * BITS_EACH_WHEN_NEW / Byte.SIZE / LINE_BYTES) * LINE_BYTES;
     }
 
-    /** Reads and checks the segments, on any thread. If it is cancelled, the result is good only for closing. */
-    static Screen of(List<Segment> segments, long expected, BooleanSupplier cancelled) {
-        Screen screen = new Screen(expected);
-        int slices =
-                (int) Math.min(SegmentFormat.MIN_BLOCKS, Long.highestOneBit(1 + screen.memoryBytes() / SLICE_BYTES));
+    /** Reads, checks and adds the segments, on any thread. It is closed if that fails, and incomplete if it is cancelled. */
+    Screen with(List<Segment> segments, BooleanSupplier cancelled) {
+        long before = entries;
+        int slices = (int) Math.min(SegmentFormat.MIN_BLOCKS, Long.highestOneBit(1 + memoryBytes() / SLICE_BYTES));
         SegmentReader reader = new SegmentReader();
         try {
             for (int slice = 0; slice < slices && !cancelled.getAsBoolean(); slice++) {
                 for (Segment segment : segments) {
-                    reader.read(segment, slice, slices, screen::addAll);
+                    reader.read(segment, slice, slices, this::addAll);
                 }
             }
         } catch (RuntimeException e) {
-            screen.close();
+            close();
             throw e;
         }
-        screen.entries = segments.stream().mapToLong(Segment::count).sum();
-        return screen;
+        entries = before + segments.stream().mapToLong(Segment::count).sum();
+        return this;
     }
 
     long memoryBytes() {

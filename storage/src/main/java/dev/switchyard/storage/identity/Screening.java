@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Screen} for as long as its replica leads. A new leader has none at first, and suspects every event. */
 final class Screening implements AutoCloseable {
+    /** With more in the open segment, a new screen waits until that is sealed, so as not to hold up the store's thread. */
+    private static final int MOST_ADDED_AT_ONCE = 200_000;
+
     /**
-     * A screen that another thread is to build.
+     * A screen that another thread is to build, or to bring up to date.
      *
      * @param throughSerial that of the newest segment that it will have
      */
@@ -18,6 +21,10 @@ final class Screening implements AutoCloseable {
     private final Volumes volumes;
     private final OpenSegment open;
     private @Nullable Screen screen;
+    /** Built, but for the newest identities. */
+    private @Nullable Screen next;
+
+    private long nextThroughSerial;
     private boolean leading;
     private int[] places = new int[0];
     private int suspects;
@@ -29,7 +36,7 @@ final class Screening implements AutoCloseable {
     }
 
     long memoryBytes() {
-        return screen == null ? 0 : screen.memoryBytes();
+        return (screen == null ? 0 : screen.memoryBytes()) + (next == null ? 0 : next.memoryBytes());
     }
 
     /**
@@ -78,49 +85,64 @@ final class Screening implements AutoCloseable {
         leading |= open.claimed() > before;
     }
 
-    /** Null unless one is due. */
+    /**
+     * Takes the next screen into use if it is ready. Otherwise returns what another thread should do for one, if anything.
+     * Call it only while no earlier plan is under way.
+     */
     @Nullable
-    Plan plan(BooleanSupplier cancelled) {
-        long entries = volumes.entriesInMemory() + open.count();
-        if (!leading || (screen != null && !screen.isWorn(entries))) {
-            return null;
+    Plan advance(BooleanSupplier cancelled) {
+        long entries = volumes.entriesInMemory() + open.count() + open.claimed();
+        Screen behind = next;
+        if (behind == null) {
+            if (!leading || (screen != null && !screen.isWorn(entries))) {
+                return null;
+            }
+            List<Segment> all = segmentsAfter(-1);
+            return new Plan(() -> new Screen(entries).with(all, cancelled), volumes.serial(), Screen.bytesFor(entries));
         }
-        List<Segment> segments = volumes.inMemory().stream()
-                .flatMap(volume -> volume.segments().stream())
-                .toList();
-        long expected = entries + open.claimed();
-        return new Plan(() -> Screen.of(segments, expected, cancelled), volumes.serial(), Screen.bytesFor(expected));
+        if (nextThroughSerial < volumes.serial()) {
+            List<Segment> missed = segmentsAfter(nextThroughSerial);
+            next = null;
+            return new Plan(() -> behind.with(missed, cancelled), volumes.serial(), behind.memoryBytes());
+        }
+        if (open.count() <= MOST_ADDED_AT_ONCE) {
+            open.forEachBlock(behind::addAll);
+            free(screen);
+            screen = behind;
+            next = null;
+        }
+        return null;
     }
 
-    /** Adds what has come since the plan, and takes the screen into use. */
-    void adopt(Plan plan, Screen built) {
-        boolean wanted = leading;
-        close();
-        screen = built;
-        leading = wanted;
-        try {
-            SegmentReader reader = new SegmentReader();
-            volumes.segments()
-                    .filter(segment -> wanted && segment.serial() > plan.throughSerial)
-                    .forEach(segment -> reader.read(segment, built::addAll));
-        } catch (DamagedFileException e) {
-            close();
-            throw e;
-        }
-        if (wanted) {
-            open.forEachBlock(built::addAll);
+    private List<Segment> segmentsAfter(long serial) {
+        return volumes.inMemory().stream()
+                .flatMap(volume -> volume.segments().stream())
+                .filter(segment -> segment.serial() > serial)
+                .toList();
+    }
+
+    void done(Plan plan, Screen built) {
+        if (leading) {
+            next = built;
+            nextThroughSerial = plan.throughSerial;
         } else {
-            close();
+            built.close();
+        }
+    }
+
+    private static void free(@Nullable Screen old) {
+        if (old != null) {
+            old.close();
         }
     }
 
     /** It no longer leads. */
     @Override
     public void close() {
-        if (screen != null) {
-            screen.close();
-            screen = null;
-        }
+        free(screen);
+        free(next);
+        screen = null;
+        next = null;
         leading = false;
         mayClaim = false;
     }

@@ -102,7 +102,7 @@ final class Upkeep {
             due = false;
             startOnVolumes(Rebuild.next(volumes, served, logs));
         }
-        Screening.Plan plan = running == null ? screening.plan(() -> closed) : null;
+        Screening.Plan plan = running == null ? screening.advance(() -> closed) : null;
         if (plan != null) {
             start(results -> results.add(screen(plan)), plan.memoryBytes(), background);
         }
@@ -110,7 +110,7 @@ final class Upkeep {
 
     private Result screen(Screening.Plan plan) {
         Screen built = plan.build().get();
-        return new Result(() -> screening.adopt(plan, built), built::close);
+        return new Result(() -> screening.done(plan, built), built::close);
     }
 
     private Result replacing(List<Volume> old, Volume rebuilt) {
