@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Messages between a node and its worker process, over the worker's standard input and output. */
 public final class Pipe {
+    /** Of entries, for each run. */
+    public static final int MAX_UNCREDITED_BYTES = 6 << 20;
+
     private static final int BUFFER_BYTES = 64 * 1024;
     /** Set in a message's kind if its body is in the {@link SharedBuffer}, and only its place follows. */
     private static final int SHARED = 0x80;
@@ -28,6 +31,8 @@ public final class Pipe {
         OPEN,
         /** To the worker: the log entry whose index is the message's number. */
         ENTRY,
+        /** To the worker, straight after some entries of one run: start on them. */
+        COMPUTE,
         CLOSE,
         /** From the worker: the path of its {@link SharedBuffer}. */
         READY,

@@ -1,5 +1,6 @@
 package dev.switchyard.worker;
 
+import java.util.List;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Computation;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread of a worker, and the runs that it owns. The node's credit bounds its queue. */
 final class Runner implements Runnable {
-    private static final int CREDIT_BYTES = 512 * 1024;
+    private static final int CREDIT_BYTES = Pipe.MAX_UNCREDITED_BYTES / 3;
     private static final int ERROR_CHARS = 1000;
 
     private static final class Run {
@@ -38,10 +39,14 @@ final class Runner implements Runnable {
     private final Bodies.Setup setup;
     private final JobLoader jobs;
     private final Consumer<Message> out;
-    private final BlockingQueue<Message> queue = new LinkedBlockingQueue<>();
+    private final BlockingQueue<List<Message>> queue = new LinkedBlockingQueue<>();
     private final Map<Long, Run> runs = new HashMap<>();
     private volatile @Nullable Run running;
     private final AtomicLong entries = new AtomicLong();
+
+    private boolean busy;
+ private long changedAtNanos;
+ private long busyBeforeNanos;
 
     // The watchdog's own.
     private long seenEntries;
@@ -54,24 +59,33 @@ final class Runner implements Runnable {
         this.out = out;
     }
 
-    void submit(Message message) {
-        queue.add(message);
+    void submit(List<Message> messages) {
+        queue.add(messages);
     }
 
     @Override
     public void run() {
         try {
             while (true) {
-                Message message = queue.take();
-                switch (message.kind()) {
-                    case OPEN -> open(Bodies.Open.decode(message.body()));
-                    case ENTRY -> apply(message);
-                    case MARK -> out.accept(message);
-                    default -> runs.remove(message.attempt());
+                List<Message> messages = queue.take();
+                setBusy(true);
+                for (Message message : messages) {
+                    take(message);
                 }
+                setBusy(false);
             }
         } catch (InterruptedException e) {
             throw new IllegalStateException("one of the job's threads interrupted the worker's", e);
+        }
+    }
+
+    private void take(Message message) {
+        switch (message.kind()) {
+            case OPEN -> open(Bodies.Open.decode(message.body()));
+            case ENTRY -> apply(message);
+            case MARK -> out.accept(message);
+            case CLOSE -> runs.remove(message.attempt());
+            default -> {}
         }
     }
 
@@ -137,8 +151,15 @@ final class Runner implements Runnable {
         out.accept(new Message(Kind.STUCK, run.task.attempt(), 0, Bodies.encode(stuck)));
     }
 
-    boolean isBusy() {
-        return running != null;
+    private synchronized void setBusy(boolean nowBusy) {
+        busyBeforeNanos = busyNanos();
+        changedAtNanos = System.nanoTime();
+        busy = nowBusy;
+    }
+
+    /** For how long it has had work, in all. */
+    synchronized long busyNanos() {
+        return busyBeforeNanos + (busy ? System.nanoTime() - changedAtNanos : 0);
     }
 
     /** For the watchdog: for how many looks in a row the job has been in the same event. */

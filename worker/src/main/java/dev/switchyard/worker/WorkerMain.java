@@ -30,17 +30,12 @@ public final class WorkerMain {
     static final Message BLAMED = new Message(Kind.LAST_WORDS, 0, 0, Bytes.EMPTY);
 
     private static final int MAX_THREADS = 8;
-    private static final int LOOKS_PER_SECOND = 20;
-    private static final int HANG_AFTER_S = 10;
-    private static final int BUSY_OVER_S = 5;
 
     /** Given up to say which event used up the heap. */
     private static final AtomicReference<byte @Nullable []> RESERVE = new AtomicReference<>(new byte[8 << 20]);
 
     private final Pipe pipe;
     private final List<Runner> runners = new ArrayList<>();
-    private final int[][] busyLooks = new int[MAX_THREADS][BUSY_OVER_S];
-    private long looks;
 
     private WorkerMain(Pipe pipe) {
         this.pipe = pipe;
@@ -82,7 +77,12 @@ public final class WorkerMain {
                 CompletableFuture.runAsync(() -> load(setup), task -> new Thread(task, "load").start());
         Map<Long, Runner> byAttempt = new HashMap<>();
         for (int opened = 0; ; ) {
-            Message message = pipe.read();
+            List<Message> messages = new ArrayList<>();
+            Message message;
+            do {
+                message = pipe.read();
+                messages.add(message);
+            } while (message.kind() == Kind.ENTRY);
             loaded.join();
             if (message.kind() == Kind.OPEN) {
                 byAttempt.put(message.attempt(), runners.get(opened++ % runners.size()));
@@ -90,7 +90,7 @@ public final class WorkerMain {
             Runner runner = message.kind() == Kind.CLOSE
                     ? byAttempt.remove(message.attempt())
                     : byAttempt.get(message.attempt());
-            Objects.requireNonNull(runner).submit(message);
+            Objects.requireNonNull(runner).submit(messages);
         }
     }
 
@@ -113,8 +113,7 @@ public final class WorkerMain {
         }
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> runners.forEach(runner -> blame(runner, "the process exited"))));
-        Executors.newSingleThreadScheduledExecutor()
-                .scheduleWithFixedDelay(this::watch, 0, 1000 / LOOKS_PER_SECOND, TimeUnit.MILLISECONDS);
+        new Thread(new Watchdog(runners, this::hangs, busy -> send(new Message(Kind.BEAT, 0, busy, Bytes.EMPTY))), "watchdog").start();
         try {
             offerSharedBuffer();
         } catch (IOException e) {
@@ -135,25 +134,9 @@ public final class WorkerMain {
         }
     }
 
-    /** Counts looks and not time, so that a paused machine is not taken for a job that hangs. */
-    private void watch() {
-        int second = (int) (looks / LOOKS_PER_SECOND % BUSY_OVER_S);
-        for (int i = 0; i < runners.size(); i++) {
-            Runner runner = runners.get(i);
-            busyLooks[i][second] += runner.isBusy() ? 1 : 0;
-            if (runner.look() >= HANG_AFTER_S * LOOKS_PER_SECOND) {
-                blame(runner, "the job did not return within " + HANG_AFTER_S + " s");
-                Runtime.getRuntime().halt(1);
-            }
-        }
-        if (++looks % LOOKS_PER_SECOND == 0) {
-            int most = Arrays.stream(busyLooks)
-                    .mapToInt(seconds -> Arrays.stream(seconds).sum())
-                    .max()
-                    .orElse(0);
-            send(new Message(Kind.BEAT, 0, 1000L * most / (BUSY_OVER_S * LOOKS_PER_SECOND), Bytes.EMPTY));
-            Arrays.stream(busyLooks).forEach(seconds -> seconds[(second + 1) % BUSY_OVER_S] = 0);
-        }
+    private void hangs(Runner runner) {
+        blame(runner, "the job did not return within " + Watchdog.HANG_AFTER_S + " s");
+        Runtime.getRuntime().halt(1);
     }
 
     private void blame(Runner runner, String error) {

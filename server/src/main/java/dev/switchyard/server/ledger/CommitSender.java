@@ -1,5 +1,10 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.feed.CommitLine;
+import dev.switchyard.core.feed.CommitLine.Subscriber;
+import dev.switchyard.core.ledger.LedgerLeader;
+import java.util.Set;
+import java.util.function.Consumer;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.protocol.GroupId;
@@ -14,13 +19,6 @@ public final class CommitSender implements AutoCloseable {
     private static final long MAX_QUEUED_BYTES =
             Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 32);
 
-    /** A partition that this node leads. It is called on the sender's thread. */
-    @FunctionalInterface
-    public interface Subscriber {
-        /** The cursors as they stood after those chunks were offered. */
-        void answered(Cursors cursors, List<Commit> offered);
-    }
-
     private final RemoteLedger ledger;
     private final Loop loop = new Loop("commits");
     private final Map<GroupId, CommitLine> lines = new HashMap<>();
@@ -28,9 +26,10 @@ public final class CommitSender implements AutoCloseable {
 
     public CommitSender(RemoteLedger ledger) {
         this.ledger = ledger;
-        loop.every(CommitLine.ASK_EVERY_MS / 3, () -> lines.values().forEach(CommitLine::refreshIfOld));
+        loop.every(CommitLine.LOOK_EVERY_MS, () -> lines.values().forEach(CommitLine::refreshIfOld));
     }
 
+    /** It is called on the sender's thread. */
     public void subscribe(int partition, Subscriber subscriber) {
         loop.execute(() -> lineOf(partition).subscribe(partition, subscriber));
     }
@@ -61,7 +60,41 @@ public final class CommitSender implements AutoCloseable {
 
     private CommitLine lineOf(int partition) {
         return lines.computeIfAbsent(
-                ledger.groupOf(partition), group -> new CommitLine(group, ledger, loop, queuedBytes));
+                ledger.groupOf(partition), group -> new CommitLine(new Host(group)));
+    }
+
+    private final class Host implements CommitLine.Host {
+        private final GroupId group;
+
+        Host(GroupId group) {
+            this.group = group;
+        }
+
+        @Override
+        public long nowMs() {
+            return Loop.nowMs();
+        }
+
+        @Override
+        public void after(long delayMs, Runnable task) {
+            loop.after(delayMs, task);
+        }
+
+        @Override
+        public int maxRequestBytes() {
+            return LedgerLeader.MAX_COMMIT_BYTES;
+        }
+
+@Override
+public void delivered(int bytes) {
+queuedBytes.addAndGet(-bytes);
+}
+
+        @Override
+        public void send(Set<Integer> partitions, List<Commit> commits, Consumer<List<Cursors>> answered, Runnable failed) {
+            ledger.commit(group, partitions, commits)
+                    .whenComplete((answer, error) -> loop.execute(error == null ? () -> answered.accept(answer) : failed));
+        }
     }
 
     @Override

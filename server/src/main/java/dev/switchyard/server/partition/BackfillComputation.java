@@ -1,11 +1,13 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.feed.LogEntry;
+import java.util.stream.IntStream;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
-import dev.switchyard.server.worker.RunListener;
+import dev.switchyard.core.feed.RunListener;
 import dev.switchyard.server.worker.SideWorkers;
 import dev.switchyard.server.worker.WorkerProcess;
 import java.time.Instant;
@@ -43,9 +45,7 @@ final class BackfillComputation implements RunListener {
     private void feed(WorkerProcess worker) {
         long attempt = run.task().attempt();
         worker.open(run.task(), run.from(), this);
-        for (int index = 0; index < run.entries().size(); index++) {
-            worker.feed(attempt, index, run.entries().get(index));
-        }
+        worker.feed(attempt, IntStream.range(0, run.entries().size()).mapToObj(index -> new LogEntry(index, run.entries().get(index))).toList());
         result.whenComplete((rows, failure) -> worker.close(attempt));
     }
 

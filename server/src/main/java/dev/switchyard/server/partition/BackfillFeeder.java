@@ -33,7 +33,7 @@ final class BackfillFeeder implements Backfiller.Host {
     private record Waiter(long serial, CompletableFuture<Void> recorded) {}
 
     private final int partition;
-    private final Feed.Source source;
+    private final LocalLog source;
     private final Partitions.Shared node;
     private final PartitionLeader leader;
     private final Backfiller backfiller;
@@ -42,7 +42,7 @@ final class BackfillFeeder implements Backfiller.Host {
     private long recordedSerial;
     private boolean closed;
 
-    BackfillFeeder(int partition, Feed.Source source, Partitions.Shared node, PartitionLeader leader) {
+    BackfillFeeder(int partition, LocalLog source, Partitions.Shared node, PartitionLeader leader) {
         this.partition = partition;
         this.source = source;
         this.node = node;

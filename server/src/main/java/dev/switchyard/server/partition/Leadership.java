@@ -1,5 +1,7 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.feed.CommitLine;
+import dev.switchyard.core.feed.LaneFeeders;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Deferred;
@@ -24,26 +26,27 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One stretch of leading a partition: it takes events, and feeds every lane that the ledger waits for. */
-final class Leadership implements CommitSender.Subscriber {
+final class Leadership implements CommitLine.Subscriber {
     private final int partition;
-    private final Feed.Source source;
+    private final LocalLog source;
     private final Partitions.Shared node;
     private final PartitionLeader leader;
     private final BackfillFeeder backfills;
     private final Consumer<DamagedFileException> onDamage;
-    private final Map<Lane, LaneFeeder> feeders = new HashMap<>();
+    private final LaneFeeders feeders;
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtMs = Long.MAX_VALUE;
     private volatile long heldS;
     private boolean over;
 
-    Leadership(int partition, Feed.Source source, Partitions.Shared node, Consumer<DamagedFileException> onDamage) {
+    Leadership(int partition, LocalLog source, Partitions.Shared node, Consumer<DamagedFileException> onDamage) {
         this.onDamage = onDamage;
         this.partition = partition;
         this.source = source;
         this.node = node;
         Log log = new ReplicaLog(source.replica(), source.loop(), this::poll);
         leader = source.state().lead(partition, log, ThreadLocalRandom.current().nextLong());
+feeders = new LaneFeeders(partition, source, new NodeFeedHost(partition, node.workers(), node.sender()));
         backfills = new BackfillFeeder(partition, source, node, leader);
     }
 
@@ -89,7 +92,7 @@ final class Leadership implements CommitSender.Subscriber {
     }
 
     void applied(long previousIndex, long index, Bytes entry) {
-        feeders.values().forEach(feeder -> feeder.applied(previousIndex, index, entry));
+        feeders.applied(previousIndex, index, entry);
         backfills.poll();
         poll();
     }
@@ -122,18 +125,7 @@ final class Leadership implements CommitSender.Subscriber {
     }
 
     private void follow(Cursors cursors, List<Commit> offered) {
-        List<Cursors.Cursor> toFeed = cursors.toFeed();
-        for (Lane lane : List.copyOf(feeders.keySet())) {
-            if (toFeed.stream().map(Cursors.Cursor::lane).noneMatch(lane::equals)) {
-                Objects.requireNonNull(feeders.remove(lane)).close();
-            }
-        }
-        for (Cursors.Cursor cursor : toFeed) {
-            feeders.computeIfAbsent(
-                            cursor.lane(),
-                            lane -> new LaneFeeder(lane, partition, source, node.workers(), node.sender()))
-                    .answered(cursor.tickS(), offered);
-        }
+feeders.answered(cursors, offered);
         leader.allowTrimBefore(Math.min(
                 cursors.settledS(), cursors.timeS() - node.link().retention().logS()));
         heldS = cursors.settledS() == 0 ? 0 : cursors.timeS() - cursors.settledS();
@@ -148,7 +140,7 @@ final class Leadership implements CommitSender.Subscriber {
         over = true;
         node.leading().decrementAndGet();
         node.sender().unsubscribe(partition, this);
-        feeders.values().forEach(LaneFeeder::close);
+        feeders.close();
         backfills.close();
         source.state().follow();
     }

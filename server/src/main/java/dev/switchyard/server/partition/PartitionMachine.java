@@ -258,8 +258,8 @@ final class PartitionMachine implements ReplicatedMachine {
         });
     }
 
-    private Feed.Source source(Open current) {
-        return new Feed.Source(current.state, replica, loop, node.readers());
+    private LocalLog source(Open current) {
+        return new LocalLog(partition, current.state, replica, loop, node.readers());
     }
 
     void submit(Bytes events, boolean backfill, Consumer<Verdicts> reply) {

@@ -1,5 +1,6 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.feed.Feed;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
@@ -27,7 +28,7 @@ final class Recomputation implements Feed.Sink {
     private final CompletableFuture<Bytes> result;
 
     private Recomputation(
-            Feed.Source source,
+            LocalLog source,
             WorkerProcess worker,
             Replay replay,
             Checkpoint from,
@@ -47,7 +48,7 @@ final class Recomputation implements Feed.Sink {
     }
 
     /** Completes the result with encoded {@link WindowTables}. Completing it from outside stops the work. */
-    static void start(Feed.Source source, WorkerProcess worker, Replay replay, CompletableFuture<Bytes> result) {
+    static void start(LocalLog source, WorkerProcess worker, Replay replay, CompletableFuture<Bytes> result) {
         try {
             Checkpoint from = checkpointBefore(
                     source.state(), replay.partition(), replay.scope().window().startS());
@@ -62,7 +63,7 @@ final class Recomputation implements Feed.Sink {
     }
 
     /** Its feed reads the stored log, and hears of no later entry. */
-    private void startOnceLogged(Feed.Source source, Checkpoint from) {
+    private void startOnceLogged(LocalLog source, Checkpoint from) {
         if (result.isDone()) {
             return;
         }

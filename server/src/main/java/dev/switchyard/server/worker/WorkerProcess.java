@@ -1,5 +1,10 @@
 package dev.switchyard.server.worker;
 
+import dev.switchyard.core.feed.LogEntry;
+import dev.switchyard.core.feed.RunListener;
+import dev.switchyard.core.feed.Worker;
+import java.util.List;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.partition.Checkpoint;
@@ -33,10 +38,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One child JVM that runs one build. Any thread may call it, and none is ever blocked by the child. */
-public final class WorkerProcess implements AutoCloseable {
-    /** A process that a signal ended has this status plus the signal's number. */
+public final class WorkerProcess implements Worker, AutoCloseable {
     private static final long ROOM_LOOK_NS = 2_000_000;
-
+    /** A process that a signal ended has this status plus the signal's number. */
     private static final int SIGNALLED = 128;
 
     private record Run(int partition, RunListener listener, CommitCheck check) {}
@@ -46,7 +50,7 @@ public final class WorkerProcess implements AutoCloseable {
     private final Process process;
     private final Pipe pipe;
     /** Bounded by the credit of each run. */
-    private final BlockingQueue<Message> outbox = new LinkedBlockingQueue<>();
+    private final BlockingQueue<List<Message>> outbox = new LinkedBlockingQueue<>();
 
     private final Map<Long, Run> runs = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -66,7 +70,7 @@ public final class WorkerProcess implements AutoCloseable {
         process = WorkerLaunch.of(name).start();
         pipe = new Pipe(process.getInputStream(), process.getOutputStream());
         Bodies.Setup setup = new Bodies.Setup(settings, build, jar == null ? null : jar.toString());
-        outbox.add(new Message(Kind.SETUP, 0, 0, setup.encode()));
+        send(Kind.SETUP, 0, setup.encode());
         writer = daemon("to " + name, this::write);
         writer.start();
         daemon("from " + name, this::read).start();
@@ -81,29 +85,45 @@ public final class WorkerProcess implements AutoCloseable {
         return ready.isDone() && !ended;
     }
 
+    @Override
     public void open(Task task, Checkpoint from, RunListener listener) {
         runs.put(task.attempt(), new Run(task.partition(), listener, new CommitCheck(settings, task, build.id())));
-        outbox.add(new Message(Kind.OPEN, task.attempt(), 0, new Bodies.Open(task, from).encode()));
+        send(Kind.OPEN, task.attempt(), new Bodies.Open(task, from).encode());
         if (ended) {
             end(task.attempt(), null);
         }
     }
 
-    public void feed(long attempt, long index, Bytes entry) {
+    @Override
+    public void feed(long attempt, List<LogEntry> entries) {
+        List<Message> messages = new ArrayList<>(entries.size() + 1);
+        for (LogEntry entry : entries) {
+            messages.add(new Message(Kind.ENTRY, attempt, entry.index(), entry.bytes()));
+        }
+        messages.add(new Message(Kind.COMPUTE, attempt, 0, Bytes.EMPTY));
         if (!ended) {
-            outbox.add(new Message(Kind.ENTRY, attempt, index, entry));
+            outbox.add(messages);
         }
     }
 
-    /** Has the run's listener told when all that was fed so far is done. */
+    @Override
     public void mark(long attempt) {
-        outbox.add(new Message(Kind.MARK, attempt, 0, Bytes.EMPTY));
+        send(Kind.MARK, attempt, Bytes.EMPTY);
     }
 
-    /** Exactly once for each run, also after it has ended. */
+    @Override
     public void close(long attempt) {
         runs.remove(attempt);
-        outbox.add(new Message(Kind.CLOSE, attempt, 0, Bytes.EMPTY));
+        send(Kind.CLOSE, attempt, Bytes.EMPTY);
+    }
+
+    @Override
+    public int maxUncreditedBytes() {
+        return Pipe.MAX_UNCREDITED_BYTES;
+    }
+
+    private void send(Kind kind, long attempt, Bytes body) {
+        outbox.add(List.of(new Message(kind, attempt, 0, body)));
     }
 
     boolean isIdle() {
@@ -142,8 +162,9 @@ public final class WorkerProcess implements AutoCloseable {
     private void write() {
         try {
             while (true) {
-                Message message = outbox.take();
-                pipe.write(message, outbox.isEmpty());
+                for (Message message : outbox.take()) {
+                    pipe.write(message, message.kind() != Kind.ENTRY && outbox.isEmpty());
+                }
             }
         } catch (IOException | InterruptedException e) {
             kill();

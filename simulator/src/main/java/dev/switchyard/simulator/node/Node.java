@@ -45,7 +45,7 @@ public final class Node {
     final Map<Lane, WorkerReport.Stuck> stuck = new TreeMap<>();
 
     private final Member member;
-    private final Map<GroupId, CommitSender> senders = new TreeMap<>();
+    private final Map<GroupId, LedgerLine> lines = new TreeMap<>();
     private final List<Runnable> timelineReaders = new ArrayList<>();
     private Timeline timeline = Timeline.EMPTY;
     private Config config;
@@ -82,9 +82,9 @@ public final class Node {
         witness.hear(news, machine.wallMs(), cluster.world.nowMs());
     }
 
-    CommitSender senderFor(int partition) {
-        return senders.computeIfAbsent(
-                cluster.charter.settings().ledgerOf(partition), group -> new CommitSender(this, group));
+    LedgerLine lineFor(int partition) {
+        return lines.computeIfAbsent(
+                cluster.charter.settings().ledgerOf(partition), group -> new LedgerLine(this, group));
     }
 
     Timeline timeline() {

@@ -1,5 +1,8 @@
 package dev.switchyard.simulator.node;
 
+import dev.switchyard.core.feed.CommitLine;
+import dev.switchyard.core.feed.LogEntry;
+import java.util.ArrayList;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
@@ -25,31 +28,31 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Hosts {@link PartitionState} and, while it leads, {@link PartitionLeader} and a run for each busy lane. */
+/** Hosts {@link PartitionState} and, while it leads, {@link PartitionLeader} and its lanes. */
 public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private static final long LINGER_MS = 100;
 
     public record Snapshot(Bytes checkpoint, MemoryIdentities identities) {}
 
-    final CommitSender sender;
+    final LedgerLine ledger;
     private final Node node;
     private final int partition;
     private final Settings settings;
     private final IdentityKey key;
-    private final Map<Lane, WorkerRun> runs = new TreeMap<>();
     private MemoryIdentities identities;
     private PartitionState state;
     private @Nullable PartitionLeader leader;
     private @Nullable BackfillHost backfills;
     private long timerAtMs = Long.MAX_VALUE;
-    private boolean replayAll;
+private @Nullable LaneHost lanes;
+private CommitLine.@Nullable Subscriber subscriber;
 
     PartitionReplica(Node node, ModelLog<Snapshot> log) {
         super(node.machine, log);
         this.node = node;
         Charter charter = node.cluster.charter;
         partition = log.group.value();
-        sender = node.senderFor(partition);
+        ledger = node.lineFor(partition);
         settings = charter.settings();
         key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
         identities = new MemoryIdentities(world);
@@ -61,7 +64,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     protected void restore(@Nullable Snapshot snapshot, boolean ownDisk) {
         leader = null;
         endBackfills();
-        runs.clear();
+        endLanes();
         timerAtMs = Long.MAX_VALUE;
         MemoryIdentities stored = snapshot == null ? new MemoryIdentities(world) : snapshot.identities;
         identities = (ownDisk && world.chance(0.7) ? identities : stored).through(Long.MAX_VALUE);
@@ -77,8 +80,11 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
 
     @Override
     protected void apply(long index, Bytes entry) {
+        long previousIndex = state.index();
         state.apply(index, entry);
-        runs.values().forEach(WorkerRun::wake);
+        if (lanes != null) {
+            lanes.feeders.applied(previousIndex, index, entry);
+        }
         if (backfills != null) {
             backfills.poll();
         }
@@ -99,7 +105,11 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
                 }),
                 world.random.nextLong());
         backfills = new BackfillHost(node, this, state, leader);
-        sender.subscribe(partition, this);
+        endLanes();
+        LaneHost led = new LaneHost(node, this, state);
+        lanes = led;
+        subscriber = (cursors, offered) -> led.onLoop(() -> answered(led, cursors, offered));
+        ledger.line().subscribe(partition, subscriber);
         poll();
     }
 
@@ -107,10 +117,16 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     protected void follow() {
         leader = null;
         endBackfills();
-        sender.unsubscribe(partition);
-        runs.values().forEach(WorkerRun::close);
-        runs.clear();
+endLanes();
         state.follow();
+    }
+
+    private void endLanes() {
+        if (lanes != null && subscriber != null) {
+            ledger.line().unsubscribe(partition, subscriber);
+            lanes.feeders.close();
+            lanes = null;
+        }
     }
 
     private void endBackfills() {
@@ -159,56 +175,46 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         }
     }
 
-    /** Takes the cursors as they stood after those chunks were offered. */
-    void answered(Cursors cursors, List<Commit> offered) {
-        if (leader == null) {
-            return;
+    private void answered(LaneHost asker, Cursors cursors, List<Commit> offered) {
+        if (leader != null && asker.equals(lanes)) {
+            asker.feeders.answered(cursors, offered);
+            leader.allowTrimBefore(
+                    Math.min(cursors.settledS(), cursors.timeS() - node.retention().logS()));
         }
-        List<Cursors.Cursor> toFeed = cursors.toFeed();
-        runs.forEach((lane, run) -> {
-            if (toFeed.stream()
-                    .noneMatch(cursor -> cursor.lane().equals(lane) && !run.wasTurnedDown(offered, cursor.tickS()))) {
-                run.close();
-            }
-        });
-        runs.values().removeIf(WorkerRun::isOver);
-        for (Cursors.Cursor cursor : toFeed) {
-            if (!runs.containsKey(cursor.lane())) {
-                start(cursor.lane(), replayAll ? state.oldestS() : cursor.tickS());
-            }
-        }
-        replayAll = false;
-        leader.allowTrimBefore(
-                Math.min(cursors.settledS(), cursors.timeS() - node.retention().logS()));
     }
 
-    private void start(Lane lane, long cursorS) {
-        Build build = node.build(lane.version());
-        Checkpoint from = state.checkpointFor(cursorS);
-        if (build != null && from != null) {
-            Task task = new Task(lane, partition, cursorS, world.random.nextLong(), null);
-            runs.put(lane, new WorkerRun(node, this, task, build, Checkpoint.decode(from.encode())));
+    /** Applied entries, up to the one that reaches so many bytes. */
+    List<LogEntry> entriesFrom(long fromIndex, int maxBytes) {
+        List<LogEntry> entries = new ArrayList<>();
+        for (long index = fromIndex, bytes = 0; index <= appliedIndex() && bytes < maxBytes; index++) {
+            entries.add(new LogEntry(index, log.get(index)));
+            bytes += log.get(index).length();
         }
+        return entries;
+    }
+
+    private List<WorkerRun> runs() {
+        return lanes == null ? List.of() : lanes.runs();
     }
 
     /** Starts its workers again. If {@code fromOldest}, they send every commit of the retained log again. */
     public void restartWorkers(boolean fromOldest) {
-        runs.values().forEach(WorkerRun::close);
-        replayAll = fromOldest;
+        if (lanes != null) {
+            lanes.restart(fromOldest);
+        }
     }
 
     /** Stalls its workers, with nobody noticing. */
     public void stallWorkers(long forMs) {
-        runs.values().forEach(run -> run.stall(forMs));
+        runs().forEach(run -> run.stall(forMs));
     }
 
     /** Stalls its workers and replaces them. When they wake, they go on sending commits for a while. */
     public void abandonWorkers(long wakeAfterMs, long liveOnMs) {
-        for (WorkerRun zombie : runs.values()) {
+        for (WorkerRun zombie : runs()) {
             zombie.stall(wakeAfterMs);
-            machine.every(500, () -> !zombie.isOver(), zombie::wake);
-            machine.after(wakeAfterMs + liveOnMs, zombie::close);
+            zombie.abandon(this);
+            machine.after(wakeAfterMs + liveOnMs, () -> zombie.end(null));
         }
-        runs.clear();
     }
 }

@@ -1,101 +1,126 @@
 package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.feed.LogEntry;
+import dev.switchyard.core.feed.RunListener;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.CommitCheck;
 import dev.switchyard.core.worker.Computation;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.job.Job;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
-import dev.switchyard.simulator.world.World;
+import dev.switchyard.simulator.world.Machine;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One {@link Computation} over a replica's log, at a worker's own pace. */
+/** One {@link Computation} over what it is fed, at a worker's own pace. */
 final class WorkerRun {
-    private static final long STUCK_RETRY_MS = 2000;
-
-    private final Node node;
-    private final PartitionReplica source;
+    private final Machine machine;
     private final Task task;
-    private final Build build;
+    private final RunListener listener;
+    private final BooleanSupplier processLives;
     private final Computation computation;
+    private final CommitCheck check;
+    private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+    private Consumer<Commit> commits;
     private long fedIndex;
     private long stalledUntilMs;
     private boolean awake;
+    private boolean abandoned;
     private boolean over;
 
-    WorkerRun(Node node, PartitionReplica source, Task task, Build build, Checkpoint from) {
-        this.node = node;
-        this.source = source;
+    WorkerRun(Node node, Task task, Build build, Checkpoint from, RunListener listener, BooleanSupplier processLives) {
+        machine = node.machine;
         this.task = task;
-        this.build = build;
+        this.listener = listener;
+        this.processLives = processLives;
+        commits = listener::committed;
         Job job = new BillingJob();
         job.configure(build.settings());
-        int chunkBytes = node.machine.world.oneOf(List.of(1, 40, Computation.CHUNK_BYTES));
+        int chunkBytes = machine.world.oneOf(List.of(1, 40, Computation.CHUNK_BYTES));
         Settings settings = node.cluster.charter.settings();
-        computation = new Computation(settings, task, from, job, build.id(), chunkBytes, source.sender::offer);
+        check = new CommitCheck(settings, task, build.id());
+        computation = new Computation(settings, task, from, job, build.id(), chunkBytes, this::commit);
         fedIndex = from.index();
-        wake();
     }
 
-    void wake() {
+    private void commit(Commit chunk) {
+        Encoder sent = new Encoder();
+        chunk.write(sent);
+        commits.accept(check.next(sent.bytes()));
+    }
+
+    void feed(List<LogEntry> entries) {
+        for (LogEntry entry : entries) {
+            fedIndex = entry.index();
+            later(() -> computation.apply(entry.index(), entry.bytes()));
+        }
+        long bytes = entries.stream().mapToLong(entry -> entry.bytes().length()).sum();
+        later(() -> listener.credited(bytes));
+    }
+
+    void mark() {
+        later(listener::reachedMark);
+    }
+
+    private void later(Runnable step) {
+        inbox.add(step);
         if (!awake && !over) {
             awake = true;
-            World world = node.machine.world;
-            node.machine.after(Math.max(world.hopMs(), stalledUntilMs - world.nowMs()), this::work);
+            machine.after(Math.max(machine.world.hopMs(), stalledUntilMs - machine.world.nowMs()), this::work);
         }
     }
 
     private void work() {
         awake = false;
-        if (!build.equals(node.build(task.lane().version())) || fedIndex < source.trimmedIndex()) {
-            close();
+        if (!processLives.getAsBoolean()) {
+            end(null);
         }
         try {
-            while (!over && fedIndex < source.appliedIndex()) {
-                fedIndex++;
-                computation.apply(fedIndex, source.log.get(fedIndex));
+            while (!over && !inbox.isEmpty()) {
+                inbox.remove().run();
             }
         } catch (BillingJob.Bug bug) {
-            getStuck(Objects.requireNonNull(computation.current()), bug);
+            BlockReader event = Objects.requireNonNull(computation.current());
+            end(new WorkerReport.Stuck(
+                    task.partition(),
+                    event.tenant(),
+                    event.meter(),
+                    event.source(),
+                    event.id(),
+                    event.time(),
+                    bug.toString()));
         }
     }
 
-    private void getStuck(BlockReader event, BillingJob.Bug bug) {
-        var stuck = new WorkerReport.Stuck(
-                task.partition(),
-                event.tenant(),
-                event.meter(),
-                event.source(),
-                event.id(),
-                event.time(),
-                bug.toString());
-        node.stuck.put(task.lane(), stuck);
-        awake = true;
-        node.machine.after(STUCK_RETRY_MS, () -> {
-            node.stuck.remove(task.lane(), stuck);
-            close();
-        });
-    }
-
-    /** Once the ledger has not taken one of its commits, it will take none that follows. */
-    boolean wasTurnedDown(List<Commit> offered, long cursorS) {
-        return offered.stream()
-                .anyMatch(chunk -> chunk.attempt() == task.attempt() && chunk.last() && chunk.toS() > cursorS);
+    void end(WorkerReport.@Nullable Stuck stuck) {
+        over = true;
+        listener.ended(stuck);
     }
 
     void stall(long forMs) {
-        stalledUntilMs = node.machine.world.nowMs() + forMs;
+        stalledUntilMs = machine.world.nowMs() + forMs;
+    }
+
+    /** Its node takes it for dead, yet it goes on reading the log and sending commits until {@link #end}. */
+    void abandon(PartitionReplica source) {
+        abandoned = true;
+        commits = source.ledger::offer;
+        listener.ended(null);
+        machine.every(500, () -> !over && fedIndex >= source.trimmedIndex(), () -> {
+            feed(source.entriesFrom(fedIndex + 1, Integer.MAX_VALUE));
+        });
     }
 
     void close() {
-        over = true;
-    }
-
-    boolean isOver() {
-        return over;
+        over |= !abandoned;
     }
 }

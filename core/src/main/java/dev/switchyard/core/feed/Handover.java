@@ -1,9 +1,8 @@
-package dev.switchyard.server.partition;
+package dev.switchyard.core.feed;
 
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.server.ledger.CommitSender;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handover implements Feed.Sink {
     private final Feed old;
-    private final CommitSender sender;
+    private final FeedHost host;
     private long finishedS;
 
-    Handover(Feed old, long cursorS, CommitSender sender) {
+    Handover(Feed old, long cursorS, FeedHost host) {
         this.old = old;
-        this.sender = sender;
+        this.host = host;
         finishedS = cursorS;
     }
 
@@ -36,12 +35,12 @@ final class Handover implements Feed.Sink {
 
     @Override
     public boolean hasRoom() {
-        return sender.hasRoom();
+        return host.hasRoom();
     }
 
     @Override
     public void committed(Commit chunk) {
-        sender.offer(chunk);
+        host.offer(chunk);
         if (chunk.last()) {
             finishedS = chunk.toS();
         }

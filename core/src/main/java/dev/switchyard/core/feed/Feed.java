@@ -1,36 +1,42 @@
-package dev.switchyard.server.partition;
+package dev.switchyard.core.feed;
 
+import java.util.ArrayList;
+import java.util.function.Consumer;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.raft.Replica;
-import dev.switchyard.server.runtime.Loop;
-import dev.switchyard.server.worker.RunListener;
-import dev.switchyard.server.worker.WorkerProcess;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Streams a partition's log from a checkpoint into one run in a worker: straight from apply while the run keeps up,
- * and from the stored log while it does not. It lives on the partition's loop.
+ * and from the stored log while it does not. Nothing comes of an entry before the next tick, so small ones wait for it,
+ * and the worker is woken for many at once. It lives on the partition's loop.
  */
-final class Feed implements RunListener {
-    private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
-    private static final int MAX_UNCREDITED_BYTES = 6 << 20;
-    private static final int READ_BYTES = 2 << 20;
+public final class Feed implements RunListener {
+    /** Into how many parts the worker's credit is cut. A larger part would be more to compute before a window is final. */
+    private static final int GATHERED_PARTS = 12;
 
-    /** What a feed reads, and on which threads. */
-    record Source(PartitionState state, Replica replica, Loop loop, Executor readers) {}
+    private static final int READ_PARTS = 3;
+
+    /** A replica of the log. */
+    public interface Source {
+        PartitionState state();
+
+        /** Any thread may call it. Tasks run in their order. */
+        void onLoop(Runnable task);
+
+        /** Reads at least one stored entry. One of the two callbacks runs later, on the loop. */
+        void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> found, Runnable failed);
+    }
 
     /** Where its results go. It is called on the partition's loop. */
-    interface Sink {
+    public interface Sink {
         /** Any thread may ask. */
         boolean hasRoom();
 
@@ -44,23 +50,26 @@ final class Feed implements RunListener {
     }
 
     private final Source source;
-    private final WorkerProcess worker;
+    private final Worker worker;
     private final Task task;
     private volatile Sink sink;
+    private List<LogEntry> gathered = new ArrayList<>();
+    private long gatheredBytes;
     private long fedIndex;
+    private long fedS;
     private long uncreditedBytes;
     private boolean reading;
     private boolean marked;
     private boolean closed;
 
-    Feed(Source source, WorkerProcess worker, Task task, Sink sink) {
+    public Feed(Source source, Worker worker, Task task, Sink sink) {
         this.source = source;
         this.worker = worker;
         this.task = task;
         this.sink = sink;
     }
 
-    void start(Checkpoint from) {
+    public void start(Checkpoint from) {
         fedIndex = from.index();
         worker.open(task, from, this);
         catchUp();
@@ -75,50 +84,57 @@ final class Feed implements RunListener {
     }
 
     void applied(long previousIndex, long index, Bytes entry) {
-        if (fedIndex == previousIndex && mayFeed()) {
-            feed(index, entry);
-        } else {
+        if (fedIndex != previousIndex || !mayFeed()) {
             catchUp();
+            return;
+        }
+        gather(new LogEntry(index, entry));
+        long timeS = source.state().timeS();
+        if (timeS != fedS || gatheredBytes >= worker.maxUncreditedBytes() / GATHERED_PARTS) {
+            fedS = timeS;
+            handOver();
         }
     }
 
     void catchUp() {
-        if (fedIndex >= source.state.index() && !marked && !closed) {
+        if (fedIndex < source.state().index()) {
+            if (mayFeed()) {
+                reading = true;
+                source.read(fedIndex + 1, worker.maxUncreditedBytes() / READ_PARTS, this::feedStored, () -> ended(null));
+            }
+        } else if (!marked && !closed) {
             marked = true;
+            handOver();
             worker.mark(task.attempt());
         }
-        if (fedIndex >= source.state.index() || !mayFeed()) {
-            return;
-        }
-        reading = true;
-        long fromIndex = fedIndex + 1;
-        source.readers.execute(() -> {
-            try {
-                List<Replica.Entry> entries = source.replica.read(fromIndex, READ_BYTES);
-                source.loop.execute(() -> feedStored(entries));
-            } catch (IOException | RuntimeException e) {
-                LOG.warn("Could not read partition {} from index {}: {}", task.partition(), fromIndex, e.toString());
-                ended(null);
-            }
-        });
     }
 
-    private void feedStored(List<Replica.Entry> entries) {
+    private void feedStored(List<LogEntry> entries) {
         reading = false;
         if (!closed && !entries.isEmpty()) {
-            entries.forEach(entry -> feed(entry.index(), entry.bytes()));
+            entries.forEach(this::gather);
+            handOver();
             catchUp();
         }
     }
 
     private boolean mayFeed() {
-        return !closed && !reading && uncreditedBytes < MAX_UNCREDITED_BYTES && sink.hasRoom();
+        return !closed && !reading && uncreditedBytes < worker.maxUncreditedBytes() && sink.hasRoom();
     }
 
-    private void feed(long index, Bytes entry) {
-        worker.feed(task.attempt(), index, entry);
-        fedIndex = index;
-        uncreditedBytes += entry.length();
+    private void gather(LogEntry entry) {
+        gathered.add(entry);
+        gatheredBytes += entry.bytes().length();
+        fedIndex = entry.index();
+    }
+
+    private void handOver() {
+        if (!gathered.isEmpty()) {
+            worker.feed(task.attempt(), gathered);
+            uncreditedBytes += gatheredBytes;
+            gathered = new ArrayList<>();
+            gatheredBytes = 0;
+        }
     }
 
     @Override
@@ -153,14 +169,14 @@ final class Feed implements RunListener {
     }
 
     private void whileOpen(Runnable action) {
-        source.loop.execute(() -> {
+        source.onLoop(() -> {
             if (!closed) {
                 action.run();
             }
         });
     }
 
-    void close() {
+    public void close() {
         if (!closed) {
             closed = true;
             worker.close(task.attempt());

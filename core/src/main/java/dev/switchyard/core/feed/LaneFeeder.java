@@ -1,4 +1,4 @@
-package dev.switchyard.server.partition;
+package dev.switchyard.core.feed;
 
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.rows.Commit;
@@ -7,43 +7,32 @@ import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
-import dev.switchyard.server.ledger.CommitSender;
-import dev.switchyard.server.runtime.Loop;
-import dev.switchyard.server.worker.WorkerProcess;
-import dev.switchyard.server.worker.Workers;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Keeps one lane computing one partition, starting again from the ledger's cursor whenever a run goes wrong. */
 final class LaneFeeder implements Feed.Sink {
-    private static final Logger LOG = LoggerFactory.getLogger(LaneFeeder.class);
     private static final long STUCK_RETRY_MS = 5_000;
     private static final long REJECTED_RETRY_MS = 500;
-    /** For fault tests: every run starts at the oldest retained entry and sends all its commits again. */
-    private static final boolean REPLAY_ALL = Boolean.getBoolean("switchyard.replayAll");
 
     private final Lane lane;
     private final int partition;
     private final Feed.Source source;
-    private final Workers workers;
-    private final CommitSender sender;
+    private final FeedHost host;
     private @Nullable Feed feed;
-    private @Nullable WorkerProcess worker;
+    private @Nullable Worker worker;
     private @Nullable Handover handover;
     private long retryAtMs = Long.MIN_VALUE;
     private long computedS;
     /** The tick after which the job got stuck, or -1. */
     private long stuckAfterS = -1;
 
-    LaneFeeder(Lane lane, int partition, Feed.Source source, Workers workers, CommitSender sender) {
+    LaneFeeder(Lane lane, int partition, Feed.Source source, FeedHost host) {
         this.lane = lane;
         this.partition = partition;
         this.source = source;
-        this.workers = workers;
-        this.sender = sender;
+this.host = host;
     }
 
     void answered(long cursorS, List<Commit> offered) {
@@ -56,18 +45,18 @@ final class LaneFeeder implements Feed.Sink {
             running.close();
             endHandover();
             feed = null;
-            retryAtMs = Loop.nowMs() + REJECTED_RETRY_MS;
+            retryAtMs = host.nowMs() + REJECTED_RETRY_MS;
         }
-        WorkerProcess ready = workers.want(lane);
-        if (ready != null && (!ready.equals(worker) || (feed == null && Loop.nowMs() >= retryAtMs))) {
+        Worker ready = host.want(lane);
+        if (ready != null && (!ready.equals(worker) || (feed == null && host.nowMs() >= retryAtMs))) {
             start(ready, cursorS);
         } else if (feed != null) {
             feed.catchUp();
         }
     }
 
-    private void start(WorkerProcess ready, long ledgerS) {
-        long cursorS = REPLAY_ALL ? source.state().oldestS() : ledgerS;
+    private void start(Worker ready, long ledgerS) {
+        long cursorS = host.replaysAll(lane) ? source.state().oldestS() : ledgerS;
         Checkpoint from = source.state().checkpointFor(cursorS);
         if (from != null) {
             worker = ready;
@@ -80,12 +69,12 @@ final class LaneFeeder implements Feed.Sink {
                             lane,
                             partition,
                             cursorS,
-                            ThreadLocalRandom.current().nextLong(),
+                            host.newAttempt(),
                             null),
                     this);
             if (old != null) {
                 endHandover();
-                handover = new Handover(old, ledgerS, sender);
+                handover = new Handover(old, ledgerS, host);
                 old.redirect(handover);
             }
             feed.start(from);
@@ -115,7 +104,7 @@ final class LaneFeeder implements Feed.Sink {
 
     @Override
     public boolean hasRoom() {
-        return sender.hasRoom();
+        return host.hasRoom();
     }
 
     @Override
@@ -123,7 +112,7 @@ final class LaneFeeder implements Feed.Sink {
         if (handover != null && handover.isOvertakenBy(chunk)) {
             endHandover();
         }
-        sender.offer(chunk);
+        host.offer(chunk);
         computedS = chunk.toS();
         if (computedS > stuckAfterS) {
             clearStuck();
@@ -135,19 +124,16 @@ final class LaneFeeder implements Feed.Sink {
         feed = null;
         endHandover();
         if (stuck != null) {
-            if (stuckAfterS < 0) {
-                LOG.warn("{} is stuck in partition {}: {}", lane, partition, Json.MAPPER.valueToTree(stuck));
-            }
             stuckAfterS = computedS;
-            workers.setStuck(lane, partition, stuck);
-            retryAtMs = Loop.nowMs() + STUCK_RETRY_MS;
+            host.setStuck(lane, stuck);
+            retryAtMs = host.nowMs() + STUCK_RETRY_MS;
         }
     }
 
     private void clearStuck() {
         if (stuckAfterS >= 0) {
             stuckAfterS = -1;
-            workers.setStuck(lane, partition, null);
+            host.setStuck(lane, null);
         }
     }
 

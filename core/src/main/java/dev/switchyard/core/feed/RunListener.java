@@ -1,10 +1,10 @@
-package dev.switchyard.server.worker;
+package dev.switchyard.core.feed;
 
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.WorkerReport;
 import org.jspecify.annotations.Nullable;
 
-/** Hears from one run in a worker process, on that process's reading thread. */
+/** Hears from one run in a {@link Worker}, on any one thread. */
 public interface RunListener {
     void committed(Commit chunk);
 

@@ -1,0 +1,29 @@
+package dev.switchyard.core.feed;
+
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.worker.WorkerReport;
+import org.jspecify.annotations.Nullable;
+
+/** What the lanes of a leading partition need of their node. */
+public interface FeedHost {
+    /** The lane's worker, if it is ready. */
+    @Nullable
+    Worker want(Lane lane);
+
+    /** Records, or with null clears, the event that a lane cannot get past. */
+    void setStuck(Lane lane, WorkerReport.@Nullable Stuck stuck);
+
+    /** Sends it to the ledger. */
+    void offer(Commit chunk);
+
+    /** While it has none, workers must not be fed. Any thread may ask. */
+    boolean hasRoom();
+
+    long nowMs();
+
+    long newAttempt();
+
+    /** For fault tests: a run that starts now begins at the oldest retained entry, and sends all its commits again. */
+    boolean replaysAll(Lane lane);
+}

@@ -1,0 +1,74 @@
+package dev.switchyard.server.partition;
+
+import dev.switchyard.core.feed.FeedHost;
+import dev.switchyard.core.feed.Worker;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.server.ledger.CommitSender;
+import dev.switchyard.server.runtime.Loop;
+import dev.switchyard.server.worker.Workers;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives one partition's lanes this node's worker processes and its line to the ledger. */
+final class NodeFeedHost implements FeedHost {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeFeedHost.class);
+    private static final boolean REPLAY_ALL = Boolean.getBoolean("switchyard.replayAll");
+
+    private final int partition;
+    private final Workers workers;
+    private final CommitSender sender;
+    private final Set<Lane> stuckLanes = new HashSet<>();
+
+    NodeFeedHost(int partition, Workers workers, CommitSender sender) {
+        this.partition = partition;
+        this.workers = workers;
+        this.sender = sender;
+    }
+
+    @Override
+    public @Nullable Worker want(Lane lane) {
+        return workers.want(lane);
+    }
+
+    @Override
+    public void setStuck(Lane lane, WorkerReport.@Nullable Stuck stuck) {
+        if (stuck == null) {
+            stuckLanes.remove(lane);
+        } else if (stuckLanes.add(lane)) {
+            LOG.warn("{} is stuck in partition {}: {}", lane, partition, Json.MAPPER.valueToTree(stuck));
+        }
+        workers.setStuck(lane, partition, stuck);
+    }
+
+    @Override
+    public void offer(Commit chunk) {
+        sender.offer(chunk);
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return sender.hasRoom();
+    }
+
+    @Override
+    public long nowMs() {
+        return Loop.nowMs();
+    }
+
+    @Override
+    public long newAttempt() {
+        return ThreadLocalRandom.current().nextLong();
+    }
+
+    @Override
+    public boolean replaysAll(Lane lane) {
+        return REPLAY_ALL;
+    }
+}

@@ -1,0 +1,58 @@
+package dev.switchyard.worker;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Looks at a worker's threads once a second. It counts looks and not time, so that a paused machine is not taken for a job that hangs. */
+final class Watchdog implements Runnable {
+    static final int HANG_AFTER_S = 10;
+
+    private static final int BUSY_OVER_S = 5;
+
+    private final List<Runner> runners;
+    private final Consumer<Runner> onHang;
+    private final LongConsumer onBeat;
+    /** For each of the last looks: its time, and how long each thread had been busy by then. */
+    private final long[] lookedAtNanos = new long[BUSY_OVER_S];
+
+    private final long[][] busyNanos;
+
+    /** @param onBeat hears after each look how busy the busiest thread is, in thousandths */
+    Watchdog(List<Runner> runners, Consumer<Runner> onHang, LongConsumer onBeat) {
+        this.runners = runners;
+        this.onHang = onHang;
+        this.onBeat = onBeat;
+        busyNanos = new long[BUSY_OVER_S][runners.size()];
+        Arrays.fill(lookedAtNanos, System.nanoTime() - BUSY_OVER_S * 1_000_000_000L);
+    }
+
+    @Override
+    public void run() {
+        for (int oldest = 0; ; oldest = (oldest + 1) % BUSY_OVER_S) {
+            try {
+                Thread.sleep(1000);
+            } catch (InterruptedException e) {
+                throw new IllegalStateException("one of the job's threads interrupted the worker's", e);
+            }
+            look(oldest);
+        }
+    }
+
+    private void look(int oldest) {
+        long nowNanos = System.nanoTime();
+        long most = 0;
+        for (int i = 0; i < runners.size(); i++) {
+            Runner runner = runners.get(i);
+            if (runner.look() >= HANG_AFTER_S) {
+                onHang.accept(runner);
+            }
+            long busy = runner.busyNanos();
+            most = Math.max(most, busy - busyNanos[oldest][i]);
+            busyNanos[oldest][i] = busy;
+        }
+        onBeat.accept(Math.min(1000, 1000 * most / (nowNanos - lookedAtNanos[oldest])));
+        lookedAtNanos[oldest] = nowNanos;
+    }
+}
