@@ -2,6 +2,7 @@ package dev.switchyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerReads;
@@ -51,8 +52,14 @@ class LedgerHistoryTest {
             assertThat(restarted.reads().position()).isEqualTo(ledger.reads().position());
         }
         assertThat(everyWindow(restarted.reads())).isNotEmpty().isEqualTo(everyWindow(ledger.reads()));
-        assertThat(Json.encode(restarted.reads().summary()).copy())
-                .isEqualTo(Json.encode(ledger.reads().summary()).copy());
+        assertThat(replicated(restarted)).isEqualTo(replicated(ledger));
+    }
+
+    /** How much heap its rows take is each replica's own affair. */
+    private static ObjectNode replicated(LedgerState state) {
+        ObjectNode summary = Json.MAPPER.valueToTree(state.reads().summary());
+        summary.withObjectProperty("memory").remove("bytes");
+        return summary;
     }
 
     @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.switchyard.worker;
 
-import java.util.List;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Computation;
@@ -13,6 +12,7 @@ import dev.switchyard.worker.Pipe.Message;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -45,8 +45,8 @@ final class Runner implements Runnable {
     private final AtomicLong entries = new AtomicLong();
 
     private boolean busy;
- private long changedAtNanos;
- private long busyBeforeNanos;
+    private long changedAtNanos;
+    private long busyBeforeNanos;
 
     // The watchdog's own.
     private long seenEntries;

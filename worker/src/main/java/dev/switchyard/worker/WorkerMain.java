@@ -13,14 +13,11 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +110,10 @@ public final class WorkerMain {
         }
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> runners.forEach(runner -> blame(runner, "the process exited"))));
-        new Thread(new Watchdog(runners, this::hangs, busy -> send(new Message(Kind.BEAT, 0, busy, Bytes.EMPTY))), "watchdog").start();
+        new Thread(
+                        new Watchdog(runners, this::hangs, busy -> send(new Message(Kind.BEAT, 0, busy, Bytes.EMPTY))),
+                        "watchdog")
+                .start();
         try {
             offerSharedBuffer();
         } catch (IOException e) {

@@ -83,6 +83,9 @@ final class RepairDriver {
         if (hold.kind() != LedgerOrder.Kind.HOLD || ledger.epoch() < epoch.number() || !runsNewBuild(hold, nowMs)) {
             return false;
         }
+        if (!ledger.sealing().holds().containsKey(hold.version())) {
+            return false; // A newer leader of control has ended the hold, and this one has not heard.
+        }
         long ownerS = lowestS(ledger, Lane.owner(hold.version()));
         Stream<Lane> guards = known.guards().stream()
                 .filter(terms ->

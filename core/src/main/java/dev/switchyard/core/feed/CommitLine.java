@@ -1,19 +1,15 @@
 package dev.switchyard.core.feed;
 
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import dev.switchyard.core.ledger.Cursors;
-import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.rows.Commit;
-import dev.switchyard.protocol.GroupId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -44,8 +40,8 @@ public final class CommitLine {
 
         int maxRequestBytes();
 
- /** Chunks of so many bytes have been answered, and are no longer held. */
- void delivered(int bytes);
+        /** Chunks of so many bytes have been answered, and are no longer held. */
+        void delivered(int bytes);
 
         /** Offers the commits, and then asks for the partitions' cursors. */
         void send(Set<Integer> partitions, List<Commit> commits, Consumer<List<Cursors>> answered, Runnable failed);
@@ -59,7 +55,7 @@ public final class CommitLine {
     private long answeredMs;
 
     public CommitLine(Host host) {
- this.host = host;
+        this.host = host;
     }
 
     public void subscribe(int partition, Subscriber subscriber) {
@@ -98,8 +94,8 @@ public final class CommitLine {
 
     private void sendNext() {
         List<Commit> commits = new ArrayList<>();
-int maxBytes = host.maxRequestBytes();
- int bytes = 0;
+        int maxBytes = host.maxRequestBytes();
+        int bytes = 0;
         while (!queue.isEmpty() && (bytes == 0 || bytes + queue.element().bytes() <= maxBytes)) {
             bytes += queue.element().bytes();
             commits.add(queue.remove());

@@ -1,16 +1,14 @@
 package dev.switchyard.core.feed;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +98,8 @@ public final class Feed implements RunListener {
         if (fedIndex < source.state().index()) {
             if (mayFeed()) {
                 reading = true;
-                source.read(fedIndex + 1, worker.maxUncreditedBytes() / READ_PARTS, this::feedStored, () -> ended(null));
+                source.read(
+                        fedIndex + 1, worker.maxUncreditedBytes() / READ_PARTS, this::feedStored, () -> ended(null));
             }
         } else if (!marked && !closed) {
             marked = true;

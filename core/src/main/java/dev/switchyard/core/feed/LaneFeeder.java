@@ -6,9 +6,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Json;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one lane computing one partition, starting again from the ledger's cursor whenever a run goes wrong. */
@@ -32,7 +30,7 @@ final class LaneFeeder implements Feed.Sink {
         this.lane = lane;
         this.partition = partition;
         this.source = source;
-this.host = host;
+        this.host = host;
     }
 
     void answered(long cursorS, List<Commit> offered) {
@@ -62,16 +60,7 @@ this.host = host;
             worker = ready;
             computedS = cursorS;
             Feed old = feed;
-            feed = new Feed(
-                    source,
-                    ready,
-                    new Task(
-                            lane,
-                            partition,
-                            cursorS,
-                            host.newAttempt(),
-                            null),
-                    this);
+            feed = new Feed(source, ready, new Task(lane, partition, cursorS, host.newAttempt(), null), this);
             if (old != null) {
                 endHandover();
                 handover = new Handover(old, ledgerS, host);

@@ -2,17 +2,17 @@ package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.CommitLine.Subscriber;
-import dev.switchyard.core.ledger.LedgerLeader;
-import java.util.Set;
-import java.util.function.Consumer;
 import dev.switchyard.core.ledger.Cursors;
+import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.server.runtime.Loop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Carries a node's commits to the groups of the ledger that hold their partitions, and brings back cursors. */
 public final class CommitSender implements AutoCloseable {
@@ -59,8 +59,7 @@ public final class CommitSender implements AutoCloseable {
     }
 
     private CommitLine lineOf(int partition) {
-        return lines.computeIfAbsent(
-                ledger.groupOf(partition), group -> new CommitLine(new Host(group)));
+        return lines.computeIfAbsent(ledger.groupOf(partition), group -> new CommitLine(new Host(group)));
     }
 
     private final class Host implements CommitLine.Host {
@@ -85,15 +84,17 @@ public final class CommitSender implements AutoCloseable {
             return LedgerLeader.MAX_COMMIT_BYTES;
         }
 
-@Override
-public void delivered(int bytes) {
-queuedBytes.addAndGet(-bytes);
-}
+        @Override
+        public void delivered(int bytes) {
+            queuedBytes.addAndGet(-bytes);
+        }
 
         @Override
-        public void send(Set<Integer> partitions, List<Commit> commits, Consumer<List<Cursors>> answered, Runnable failed) {
+        public void send(
+                Set<Integer> partitions, List<Commit> commits, Consumer<List<Cursors>> answered, Runnable failed) {
             ledger.commit(group, partitions, commits)
-                    .whenComplete((answer, error) -> loop.execute(error == null ? () -> answered.accept(answer) : failed));
+                    .whenComplete(
+                            (answer, error) -> loop.execute(error == null ? () -> answered.accept(answer) : failed));
         }
     }
 

@@ -1,13 +1,12 @@
 package dev.switchyard.server.partition;
 
-import dev.switchyard.core.feed.LogEntry;
-import java.util.stream.IntStream;
 import dev.switchyard.core.backfill.BackfillRun;
+import dev.switchyard.core.feed.LogEntry;
+import dev.switchyard.core.feed.RunListener;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
-import dev.switchyard.core.feed.RunListener;
 import dev.switchyard.server.worker.SideWorkers;
 import dev.switchyard.server.worker.WorkerProcess;
 import java.time.Instant;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One {@link BackfillRun} in a worker process. */
@@ -45,7 +45,11 @@ final class BackfillComputation implements RunListener {
     private void feed(WorkerProcess worker) {
         long attempt = run.task().attempt();
         worker.open(run.task(), run.from(), this);
-        worker.feed(attempt, IntStream.range(0, run.entries().size()).mapToObj(index -> new LogEntry(index, run.entries().get(index))).toList());
+        worker.feed(
+                attempt,
+                IntStream.range(0, run.entries().size())
+                        .mapToObj(index -> new LogEntry(index, run.entries().get(index)))
+                        .toList());
         result.whenComplete((rows, failure) -> worker.close(attempt));
     }
 

@@ -1,23 +1,18 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.Log;
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LaneFeeders;
-import dev.switchyard.core.Log;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Deferred;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.rows.Commit;
-import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
-import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.ReplicaLog;
 import dev.switchyard.storage.identity.DamagedFileException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -46,7 +41,7 @@ final class Leadership implements CommitLine.Subscriber {
         this.node = node;
         Log log = new ReplicaLog(source.replica(), source.loop(), this::poll);
         leader = source.state().lead(partition, log, ThreadLocalRandom.current().nextLong());
-feeders = new LaneFeeders(partition, source, new NodeFeedHost(partition, node.workers(), node.sender()));
+        feeders = new LaneFeeders(partition, source, new NodeFeedHost(partition, node.workers(), node.sender()));
         backfills = new BackfillFeeder(partition, source, node, leader);
     }
 
@@ -125,7 +120,7 @@ feeders = new LaneFeeders(partition, source, new NodeFeedHost(partition, node.wo
     }
 
     private void follow(Cursors cursors, List<Commit> offered) {
-feeders.answered(cursors, offered);
+        feeders.answered(cursors, offered);
         leader.allowTrimBefore(Math.min(
                 cursors.settledS(), cursors.timeS() - node.link().retention().logS()));
         heldS = cursors.settledS() == 0 ? 0 : cursors.timeS() - cursors.settledS();

@@ -1,12 +1,10 @@
 package dev.switchyard.server.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.feed.RunListener;
 import dev.switchyard.core.feed.Worker;
-import java.util.List;
-import java.util.ArrayList;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Build;
@@ -25,6 +23,8 @@ import java.io.IOException;
 import java.io.StreamCorruptedException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;

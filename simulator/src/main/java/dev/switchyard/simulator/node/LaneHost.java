@@ -35,7 +35,6 @@ final class LaneHost implements FeedHost, Feed.Source {
     /** The lanes that have been started since all were told to replay; null if they never were. */
     private @Nullable Set<Lane> replayed;
 
-
     LaneHost(Node node, PartitionReplica replica, PartitionState state) {
         this.node = node;
         this.replica = replica;

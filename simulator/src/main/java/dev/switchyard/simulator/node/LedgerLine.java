@@ -9,7 +9,6 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.simulator.world.World;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Hosts a node's {@link CommitLine} to one group of the ledger. */
@@ -65,10 +64,10 @@ final class LedgerLine implements CommitLine.Host {
         return world.chance(0.3) ? world.between(200, 4000) : LedgerLeader.MAX_COMMIT_BYTES;
     }
 
-@Override
-public void delivered(int bytes) {
-queuedBytes -= bytes;
-}
+    @Override
+    public void delivered(int bytes) {
+        queuedBytes -= bytes;
+    }
 
     @Override
     public void send(Set<Integer> partitions, List<Commit> commits, Consumer<List<Cursors>> answered, Runnable failed) {

@@ -1,11 +1,10 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.core.feed.CommitLine;
-import dev.switchyard.core.feed.LogEntry;
-import java.util.ArrayList;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.feed.CommitLine;
+import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Checkpoint;
@@ -14,17 +13,13 @@ import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
-import dev.switchyard.core.timeline.Lane;
-import dev.switchyard.core.worker.Build;
-import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +39,8 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private @Nullable PartitionLeader leader;
     private @Nullable BackfillHost backfills;
     private long timerAtMs = Long.MAX_VALUE;
-private @Nullable LaneHost lanes;
-private CommitLine.@Nullable Subscriber subscriber;
+    private @Nullable LaneHost lanes;
+    private CommitLine.@Nullable Subscriber subscriber;
 
     PartitionReplica(Node node, ModelLog<Snapshot> log) {
         super(node.machine, log);
@@ -117,7 +112,7 @@ private CommitLine.@Nullable Subscriber subscriber;
     protected void follow() {
         leader = null;
         endBackfills();
-endLanes();
+        endLanes();
         state.follow();
     }
 
@@ -178,8 +173,8 @@ endLanes();
     private void answered(LaneHost asker, Cursors cursors, List<Commit> offered) {
         if (leader != null && asker.equals(lanes)) {
             asker.feeders.answered(cursors, offered);
-            leader.allowTrimBefore(
-                    Math.min(cursors.settledS(), cursors.timeS() - node.retention().logS()));
+            leader.allowTrimBefore(Math.min(
+                    cursors.settledS(), cursors.timeS() - node.retention().logS()));
         }
     }
 
