@@ -33,6 +33,8 @@ written before any code.
 | | [Routing and failover](routing-and-failover.md) | How do senders gather events and follow a new leader? |
 | | [Identity store](identity-store.md) | Full fingerprints in memory, or short tags confirmed on disk? |
 | | [Identity growth](identity-growth.md) | How does the index stay under 6 bytes while it grows? |
+| | [Identity volumes](identity-volumes.md) | How do three replicas take 11 bytes, and start without building an index? |
+| | [Long memory](long-memory.md) | How is "too late" certain, when each replica forgets as its room runs out? |
 | | [Memory limit](memory-limit.md) | What happens when identities do not fit? |
 | | [Connection rush](connection-rush.md) | How does a node stay reachable while thousands connect? |
 | | [Relay](relay.md) | How does a gateway avoid calling 1,000 leaders? |

@@ -1,5 +1,7 @@
 # Six bytes an identity while the store grows
 
+The rings were later replaced by [volumes](identity-volumes.md).
+
 ## The problem
 
 The [ring tables](identity-store.md) cannot be resized, so a growing store doubled them. In a cluster at 4M events/s, a node's
