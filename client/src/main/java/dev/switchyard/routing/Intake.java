@@ -20,7 +20,9 @@ final class Intake {
     private final Deque<byte[]> spares = new ArrayDeque<>();
 
     private long sequence;
+    /** The size of the larger recent chunks. */
     private int usualBytes;
+
     private long heldBytes;
 
     Intake(AtomicLong routerBytes, long maxBytes) {
@@ -58,7 +60,7 @@ final class Intake {
     /** Takes back the memory of a chunk that nobody reads any more. */
     void reuse(Chunk answered) {
         byte[] array = answered.bytes().array();
-        if (heldBytes == 0) {
+        if (routerBytes.get() == 0) {
             spares.clear();
         }
         if (spares.size() < MAX_SPARES && array.length <= 2 * Chunk.MAX_BYTES) {
@@ -91,7 +93,7 @@ final class Intake {
         if (oldest == null || oldest.createdMs > createdByMs) {
             return null;
         }
-        usualBytes = oldest.size();
+        usualBytes = Math.max(oldest.size(), usualBytes - usualBytes / 16);
         return chunks.remove();
     }
 

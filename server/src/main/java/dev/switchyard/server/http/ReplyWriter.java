@@ -120,6 +120,7 @@ final class ReplyWriter {
 
     private void end(Runnable then) {
         release.run();
+        response.written().run();
         then.run();
     }
 }

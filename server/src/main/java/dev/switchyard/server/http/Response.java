@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * A reply. A 429 or 503 gets its {@code Retry-After} when it is written.
  *
  * @param rest null if the body is whole
+ * @param written runs on the connection's thread once nothing reads the body any more
  */
 public record Response(
         int status,
         String contentType,
         Bytes body,
         Map<String, String> headers,
-        @Nullable Streamed rest) {
+        @Nullable Streamed rest,
+        Runnable written) {
     public static final String JSON = "application/json";
 
     public static final ObjectMapper MAPPER =
@@ -31,6 +33,10 @@ public record Response(
 
     public Response(int status, String contentType, Bytes body, Map<String, String> headers) {
         this(status, contentType, body, headers, null);
+    }
+
+    public Response(int status, String contentType, Bytes body, Map<String, String> headers, @Nullable Streamed rest) {
+        this(status, contentType, body, headers, rest, () -> {});
     }
 
     /** With status 200. Decimals become strings without an exponent, which no client can round by accident. */

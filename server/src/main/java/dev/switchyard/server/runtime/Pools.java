@@ -2,11 +2,13 @@ package dev.switchyard.server.runtime;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Threads for work that would stall a loop or a network thread. A pool grows only while all its threads are busy. */
 public final class Pools {
@@ -25,7 +27,7 @@ public final class Pools {
     public static ExecutorService start(String name, int threads, int priority) {
         ThreadFactory factory = new DefaultThreadFactory(name, true, priority);
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                1, threads, IDLE_S, TimeUnit.SECONDS, new HandOff(priority), factory, Pools::queue);
+                1, threads, IDLE_S, TimeUnit.SECONDS, new Tasks(priority), factory, Pools::queue);
         pool.prestartCoreThread();
         return pool;
     }
@@ -35,22 +37,47 @@ public final class Pools {
         if (pool.isShutdown()) {
             throw new RejectedExecutionException("the pool is closed");
         }
-        pool.getQueue().add(task);
+        ((Tasks) pool.getQueue()).force(task);
     }
 
-    /** Refuses a task that no idle thread takes at once, which is what makes a pool start another thread. */
-    private static final class HandOff extends LinkedTransferQueue<Runnable> {
+    /** Refuses a task that no idle thread would take at once, which is what makes a pool start another thread. */
+    private static final class Tasks extends LinkedBlockingQueue<Runnable> {
+        private final AtomicInteger idle = new AtomicInteger();
         private final int priority;
 
-        HandOff(int priority) {
+        Tasks(int priority) {
             this.priority = priority;
         }
 
         @Override
-        public boolean offer(Runnable task) {
+        public synchronized boolean offer(Runnable task) {
             // On Linux a thread can never outrank the one that started it.
             boolean mayStartThread = Thread.currentThread().getPriority() >= priority;
-            return mayStartThread ? tryTransfer(task) : super.offer(task);
+            return (idle.get() > size() || !mayStartThread) && force(task);
+        }
+
+        boolean force(Runnable task) {
+            return super.offer(task);
+        }
+
+        @Override
+        public Runnable take() throws InterruptedException {
+            idle.incrementAndGet();
+            try {
+                return super.take();
+            } finally {
+                idle.decrementAndGet();
+            }
+        }
+
+        @Override
+        public @Nullable Runnable poll(long timeout, TimeUnit unit) throws InterruptedException {
+            idle.incrementAndGet();
+            try {
+                return super.poll(timeout, unit);
+            } finally {
+                idle.decrementAndGet();
+            }
         }
     }
 }

@@ -12,6 +12,7 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.metrics.NodeMetrics;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ final class VerdictWriter {
     private static final Bytes ADJUSTED = Json.encode(new Result("adjusted", null, null, null));
     private static final int USUAL_BYTES = 58;
     private static final int VERDICTS = Verdict.values().length;
+
+    /** A reply is nearly always written at once, so one buffer for each thread serves them all, and stays in its cache. */
+    private static final ThreadLocal<@Nullable Encoder> SPARE = new ThreadLocal<>();
+
+    private static final int MAX_SPARE_BYTES = 1 << 20;
 
     private final Texts texts;
     private final int count;
@@ -83,7 +89,7 @@ final class VerdictWriter {
 
     /** @param judged the gateway's answer for the valid events; null if there were none */
     Response write(@Nullable BatchResult judged) {
-        Encoder out = new Encoder(count * USUAL_BYTES + 32).putRaw(OPEN);
+        Encoder out = borrow().putRaw(OPEN);
         int[] counts = new int[VERDICTS];
         int valid = 0;
         for (int event = 0; event < count; event++) {
@@ -95,15 +101,29 @@ final class VerdictWriter {
                 counts[Verdict.INVALID.code()]++;
                 out.putRaw(refused("invalid", problem));
             } else {
-                counts[judged.verdict(valid).code()]++;
-                out.putRaw(result(judged, valid++));
+                Verdict verdict = judged.verdict(valid);
+                counts[verdict.code()]++;
+                out.putRaw(
+                        verdict == Verdict.ACCEPTED ? texts.accepted(judged.loggedAtS(valid)) : result(judged, valid));
+                valid++;
             }
         }
         metrics.countHttpEvents(counts, problems.size());
-        return Response.of(
-                status(counts, judged),
-                Response.JSON,
-                out.putByte(']').putByte('}').bytes());
+        Bytes body = out.putByte(']').putByte('}').bytes();
+        return new Response(status(counts, judged), Response.JSON, body, Map.of(), null, () -> giveBack(out));
+    }
+
+    private Encoder borrow() {
+        Encoder spare = SPARE.get();
+        SPARE.set(null);
+        return spare == null ? new Encoder(count * USUAL_BYTES + 32) : spare;
+    }
+
+    private static void giveBack(Encoder out) {
+        if (out.array().length <= MAX_SPARE_BYTES) {
+            out.truncate(0);
+            SPARE.set(out);
+        }
     }
 
     private Bytes result(BatchResult judged, int event) {
