@@ -11,7 +11,6 @@ import picocli.CommandLine.Option;
 
 /** The options for what is fixed when a cluster is founded. */
 public final class SettingsOptions {
-    private static final int LOGS_A_NODE = 2;
     private static final int PARTITIONS_A_LOG = 64;
 
     @Option(
@@ -24,7 +23,7 @@ public final class SettingsOptions {
     @Option(
             names = "--logs",
             paramLabel = "N",
-            description = "Replicated logs that carry the partitions. Default: 2 for each node.")
+            description = "Replicated logs that carry the partitions. Default: 1 for each node.")
     private @Nullable Integer logs;
 
     @Option(
@@ -86,9 +85,12 @@ public final class SettingsOptions {
         return over(Settings.of(List.of(60L, 3600L), 900, 300, 2, 1), logCount, partitionCount);
     }
 
-    /** With fewer than two partitions for each log, some logs would carry twice as much as others. */
+    /**
+     * One a node, since an entry costs as much as thousands of events. With fewer than two partitions for each log, some
+     * logs would carry twice as much as others.
+     */
     private int defaultLogs(int nodes) {
-        int usual = LOGS_A_NODE * Math.max(Founding.REPLICAS, nodes);
+        int usual = Math.max(Founding.REPLICAS, nodes);
         return partitions != null && partitions < 2 * usual ? partitions : usual;
     }
 
