@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
     private final @Nullable Path snapshot;
     private final LongSupplier nowMs;
     private final Map<Long, Entry> entries = new HashMap<>();
+    private final Set<Kept> kept = ConcurrentHashMap.newKeySet();
     private long nextId;
     private volatile boolean closed;
 
@@ -84,13 +87,30 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
         return new ArrayList<>(entries.values());
     }
 
-    /** Links every file that is finished and not deleted. */
-    public void snapshotTo(Path flatFolder) throws IOException {
-        for (Entry entry : all()) {
-            if (entry.state == State.LIVE) {
+    /** The files of one moment. Nothing is swept until it is closed. */
+    public final class Kept implements AutoCloseable {
+        private final List<Entry> files =
+                all().stream().filter(entry -> entry.state == State.LIVE).toList();
+
+        private Kept() {
+            kept.add(this);
+        }
+
+        public void linkTo(Path flatFolder) throws IOException {
+            for (Entry entry : files) {
                 Files.createLink(flatFolder.resolve(PREFIX + entry.id), entry.path());
             }
         }
+
+        @Override
+        public void close() {
+            kept.remove(this);
+        }
+    }
+
+    /** Every file that is finished and not deleted, for a snapshot. */
+    public Kept keep() {
+        return new Kept();
     }
 
     /** Frees the room of deleted files. Call it every second or so. */
@@ -100,6 +120,9 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
 
     /** Keeps those that a read which began at that time may still want. */
     public void sweep(long oldestReadMs) {
+        if (!kept.isEmpty()) {
+            return;
+        }
         for (Entry entry : all()) {
             State state = entry.state;
             long idleMs = oldestReadMs - entry.usedMs;

@@ -48,7 +48,7 @@ class DiskRowFilesTest {
         try (DiskRowFiles files = open(null)) {
             write(files).delete();
             name = write(files).write(new Encoder()).bytes();
-            files.snapshotTo(snapshot);
+            files.keep().linkTo(snapshot);
         }
         Run again = Run.read(new Decoder(name), open(snapshot));
         assertThat(rowsOf(again)).isEqualTo(ROWS);

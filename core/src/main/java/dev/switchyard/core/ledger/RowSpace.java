@@ -35,7 +35,11 @@ public final class RowSpace {
     }
 
     private final RowFiles files;
+    private final Consumer<Runnable> background;
     private final Merges merges;
+    /** The tables that have rows which another thread is grouping. */
+    private final Set<SpillTable> grouping = new LinkedHashSet<>();
+
     private final Set<SpillTable> tables = new LinkedHashSet<>();
     private final Map<SpillTable, Frozen> frozen = new LinkedHashMap<>();
     /** While a snapshot is read: its tables that nobody has taken yet, by their numbers then. */
@@ -51,6 +55,7 @@ public final class RowSpace {
     /** @param background runs a task that may take seconds, on any thread */
     public RowSpace(RowFiles files, Consumer<Runnable> background) {
         this.files = files;
+        this.background = background;
         merges = new Merges(files, background);
     }
 
@@ -138,7 +143,21 @@ public final class RowSpace {
                     .filter(table -> Objects.requireNonNull(frozen.get(table)).released)
                     .forEach(this::remove);
         }
+        grouping.removeIf(SpillTable::adoptRuns);
         merges.poll();
+    }
+
+    void group(SpillTable table, Runnable task, boolean now) {
+        awaitsRuns(table);
+        if (now) {
+            task.run();
+        } else {
+            background.accept(task);
+        }
+    }
+
+    void awaitsRuns(SpillTable table) {
+        grouping.add(table);
     }
 
     void runsChanged(SpillTable table) {
@@ -151,6 +170,7 @@ public final class RowSpace {
 
     Runnable freeze(SpillTable table) {
         merges.abandon(table);
+        grouping.remove(table);
         Frozen state = new Frozen();
         frozen.put(table, state);
         return () -> state.released = true;
@@ -163,6 +183,7 @@ public final class RowSpace {
 
     void remove(SpillTable table) {
         merges.abandon(table);
+        grouping.remove(table);
         frozen.remove(table);
         if (tables.remove(table)) {
             charge(-table.heapRowBytes(), table.heapRowBytes() - table.memoryBytes());
@@ -189,9 +210,11 @@ public final class RowSpace {
             Decoder head = new Decoder(frames.get());
             SpillTable table = table();
             stored.put(head.getVarint(), table);
-            table.add(Share.all(frames.get()));
+            for (int blocks = head.getInt(); blocks > 0; blocks--) {
+                table.add(Share.all(frames.get()));
+            }
             for (int runs = head.getInt(); runs > 0; runs--) {
-                table.replace(List.of(), List.of(Run.read(new Decoder(frames.get()), files)));
+                table.replace(List.of(), List.of(Run.read(new Decoder(frames.get()), frames.get(), files)));
                 relieve();
             }
         }

@@ -10,7 +10,10 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Any number of rows. New ones are only appended. They become runs on the heap, which its {@link RowSpace} adds up into
@@ -18,6 +21,23 @@ import java.util.function.Consumer;
  */
 final class SpillTable {
     private static final int OWN_BYTES = 300;
+
+    /** With more, reads would search too much, so the ledger's thread groups the next itself. */
+    private static final int MOST_BATCHES = 24;
+
+    /** Rows that another thread turns into a run. */
+    private static final class Batch {
+        final Bytes rows;
+        volatile @Nullable Run run;
+
+        Batch(Bytes rows) {
+            this.rows = rows;
+        }
+
+        void group() {
+            run = Grouping.byBucket(rows);
+        }
+    }
 
     final boolean shadow;
 
@@ -29,6 +49,7 @@ final class SpillTable {
     /** Only ever appended to, so what {@link #rows} gave out stays as it was. */
     private Encoder loose = new Encoder(0);
 
+    private final List<Batch> batches = new ArrayList<>();
     private List<Run> runs = List.of();
     private long runRowBytes;
     private long runIndexBytes;
@@ -53,13 +74,38 @@ final class SpillTable {
 
     private void append(Bytes rows) {
         if (loose.size() > 0 && loose.size() + rows.length() > RunSet.LOOSE_BYTES) {
-            Run grouped = Grouping.byBucket(loose.bytes());
-            loose = new Encoder(0);
-            replace(List.of(), List.of(grouped));
+            Batch full = new Batch(loose.bytes());
+            loose = new Encoder(RunSet.LOOSE_BYTES);
+            batches.add(full);
+            space.group(this, full::group, batches.size() > MOST_BATCHES);
         }
         loose.putRaw(rows);
         charge();
         space.relieve();
+    }
+
+    /** Takes the runs that its batches have become. Returns whether that was all of them. */
+    boolean adoptRuns() {
+        List<Batch> done = batches.stream().filter(batch -> batch.run != null).toList();
+        if (!done.isEmpty()) {
+            batches.removeAll(done);
+            replace(
+                    List.of(),
+                    done.stream()
+                            .map(batch -> Objects.requireNonNull(batch.run))
+                            .toList());
+        }
+        return batches.isEmpty();
+    }
+
+    private List<Bytes> ungrouped() {
+        return Stream.concat(batches.stream().map(batch -> batch.rows), Stream.of(loose.bytes()))
+                .toList();
+    }
+
+    private void clearUngrouped() {
+        batches.clear();
+        loose = new Encoder(0);
     }
 
     /** Moves another table's rows here, and discards it. */
@@ -69,6 +115,10 @@ final class SpillTable {
         other.replace(moved, List.of());
         Bytes rest = other.loose.bytes();
         other.discard();
+        if (!other.batches.isEmpty()) {
+            batches.addAll(other.batches);
+            space.awaitsRuns(this);
+        }
         if (!moved.isEmpty()) {
             replace(List.of(), moved);
         }
@@ -79,13 +129,25 @@ final class SpillTable {
     void drop(BucketSet buckets) {
         BucketSet kept = buckets.complement();
         space.abandonMerge(this);
-        loose = new Encoder(0).putRaw(new Share(loose.bytes(), kept).own());
+        List<Bytes> blocks = ungrouped();
+        clearUngrouped();
         replace(runs, runs.stream().map(run -> run.only(kept)).toList());
+        blocks.forEach(block -> add(new Share(block, kept)));
     }
 
     /** The rows as they are now, for any thread. It is quick. Read them soon, or {@link #freeze} the table first. */
     RunSet rows() {
-        return new RunSet(runs, List.of(loose.bytes()));
+        List<Run> grouped = new ArrayList<>(runs);
+        List<Bytes> rest = new ArrayList<>(List.of(loose.bytes()));
+        for (Batch batch : batches) {
+            Run run = batch.run;
+            if (run == null) {
+                rest.add(batch.rows);
+            } else {
+                grouped.add(run);
+            }
+        }
+        return new RunSet(grouped, rest);
     }
 
     /** For after the last row. Its files stay until some thread runs the result, which discards it. */
@@ -119,9 +181,9 @@ final class SpillTable {
         List<Run> onHeap = runs.stream()
                 .filter(run -> run.heapRowBytes() > 0 && !except.contains(run))
                 .toList();
-        if (loose.size() > 0 || !onHeap.isEmpty()) {
-            Run spilled = new RunSet(onHeap, List.of(loose.bytes())).writeTo(space.files(), shrinks);
-            loose = new Encoder(0);
+        if (loose.size() > 0 || !batches.isEmpty() || !onHeap.isEmpty()) {
+            Run spilled = new RunSet(onHeap, ungrouped()).writeTo(space.files(), shrinks);
+            clearUngrouped();
             replace(onHeap, List.of(spilled));
         }
     }
@@ -139,7 +201,7 @@ final class SpillTable {
     }
 
     private void charge() {
-        long rowBytes = runRowBytes + loose.array().length;
+        long rowBytes = runRowBytes + loose.array().length + (long) batches.size() * RunSet.LOOSE_BYTES;
         long otherBytes = OWN_BYTES + runIndexBytes;
         space.charge(rowBytes - chargedRowBytes, otherBytes - chargedOtherBytes);
         chargedRowBytes = rowBytes;
@@ -168,10 +230,17 @@ final class SpillTable {
         return this;
     }
 
-    /** A frame for each run, so that a snapshot is never in memory whole. */
+    /** It copies no row: the frames share the table's bytes, which never change. */
     void writeRows(Consumer<Bytes> frames) {
-        frames.accept(new Encoder().putVarint(number).putVarint(runs.size()).bytes());
-        frames.accept(loose.bytes());
-        runs.forEach(run -> frames.accept(run.write(new Encoder()).bytes()));
+        frames.accept(new Encoder()
+                .putVarint(number)
+                .putVarint(batches.size() + 1L)
+                .putVarint(runs.size())
+                .bytes());
+        ungrouped().forEach(frames);
+        for (Run run : runs) {
+            frames.accept(run.write(new Encoder()).bytes());
+            frames.accept(run.heapBytes());
+        }
     }
 }

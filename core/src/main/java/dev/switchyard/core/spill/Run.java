@@ -80,19 +80,29 @@ public final class Run {
         file.delete();
     }
 
-    /** A run on the heap is written whole, and a file is only named. */
+    /** Names its file. If it has none, {@link #heapBytes} must be kept too. */
     public Encoder write(Encoder out) {
-        out.putVarint(indexAt).putVarint(length).putBytes(Bytes.of(kept.toBytes()));
-        out.putSigned(file.id());
-        return heapRowBytes() > 0 ? out.putBytes(file.read(0, (int) length)) : out;
+        return out.putVarint(indexAt)
+                .putVarint(length)
+                .putBytes(Bytes.of(kept.toBytes()))
+                .putSigned(file.id());
+    }
+
+    /** Empty if it is in a file. */
+    public Bytes heapBytes() {
+        return heapRowBytes() > 0 ? file.read(0, (int) length) : Bytes.EMPTY;
     }
 
     public static Run read(Decoder in, RowFiles files) {
+        return read(in, Bytes.EMPTY, files);
+    }
+
+    public static Run read(Decoder in, Bytes heapBytes, RowFiles files) {
         long indexAt = in.getVarint();
         long length = in.getVarint();
         BucketSet kept = BucketSet.fromBytes(in.getBytes().copy());
         long id = in.getSigned();
-        return open(id == HeapFile.UNLISTED ? HeapFile.unlisted(in.getBytes()) : files.open(id), indexAt, length)
+        return open(id == HeapFile.UNLISTED ? HeapFile.unlisted(heapBytes) : files.open(id), indexAt, length)
                 .only(kept);
     }
 

@@ -128,7 +128,7 @@ final class LedgerMachine implements ReplicatedMachine {
         loop.awaitOnEitherThread(() -> {
             state().apply(entry);
             poll();
-            // A snapshot would wait for the windows that are being stored, which takes seconds for a large one.
+            // A snapshot would queue behind the windows that are being stored, and hold up other writes meanwhile.
             boolean waits = replica.hasMemberBehind()
                     || Objects.requireNonNull(open).sealed.isStoring();
             if (snapshots.isDueAfter(entry.length(), state().timeS(), waits)) {
@@ -137,14 +137,22 @@ final class LedgerMachine implements ReplicatedMachine {
         });
     }
 
+    /** It only takes hold of the state here. Writing it, and the flush of sealed history, would keep reads waiting. */
     private void snapshot(long index) {
         Open current = Objects.requireNonNull(open);
-        // Also when the trim fails, or every later entry would try again.
-        snapshots.restart(current.state.timeS(), 0);
-        replica.trim(index, into -> {
-            snapshots.restart(current.state.timeS(), LedgerSnapshot.write(into, current.state));
-            current.sealed.snapshotTo(into);
-            current.files.snapshotTo(into);
+        List<Bytes> frames = new ArrayList<>();
+        current.state.write(frames::add);
+        snapshots.restart(
+                current.state.timeS(), frames.stream().mapToLong(Bytes::length).sum());
+        DiskRowFiles.Kept files = current.files.keep();
+        current.sealed.snapshotLater(history -> {
+            try (files) {
+                replica.trim(index, into -> {
+                    history.accept(into);
+                    files.linkTo(into);
+                    LedgerSnapshot.write(into, frames);
+                });
+            }
         });
     }
 

@@ -14,7 +14,8 @@ import java.util.function.ToLongFunction;
 
 /** Shares the budget for rows among a node's replicas of the ledger. Live and shadow rows may use each other's room. */
 public final class LedgerMemory implements AutoCloseable {
-    private static final int MERGE_THREADS = 2;
+    /** Two long merges leave one for the short work of grouping. */
+    private static final int MERGE_THREADS = 3;
 
     private final MemoryAccount live;
     private final long limitBytes;

@@ -10,28 +10,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
-/** The file that holds the ledger's unsealed state in a snapshot: length-prefixed frames. Both calls return its size. */
+/** The file that holds the ledger's unsealed state in a snapshot: length-prefixed frames.  */
 final class LedgerSnapshot {
     private static final String FILE = "state";
 
     private LedgerSnapshot() {}
 
-    static long write(Path folder, LedgerState state) throws IOException {
+    static void write(Path folder, List<Bytes> frames) throws IOException {
         try (DataOutputStream out =
                 new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(folder.resolve(FILE))))) {
-            state.write(frame -> {
-                try {
-                    out.writeInt(frame.length());
-                    out.write(frame.array(), frame.offset(), frame.length());
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            });
+            for (Bytes frame : frames) {
+                out.writeInt(frame.length());
+                out.write(frame.array(), frame.offset(), frame.length());
+            }
         }
-        return Files.size(folder.resolve(FILE));
     }
 
+    /** Returns the file's size. */
     static long read(Path folder, LedgerState state) throws IOException {
         try (DataInputStream in =
                 new DataInputStream(new BufferedInputStream(Files.newInputStream(folder.resolve(FILE))))) {

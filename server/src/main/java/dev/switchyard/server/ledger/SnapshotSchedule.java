@@ -5,7 +5,7 @@ import java.util.function.DoubleSupplier;
 
 /**
  * When a ledger's replica replaces its log with a snapshot. A start replays that log, so it should be short. But writing
- * holds up reads, and a follower that misses a trimmed entry has to copy all of history.
+ * costs time, and a follower that misses a trimmed entry has to copy all of history.
  */
 final class SnapshotSchedule {
     private static final long LEAST_BYTES = 16L << 20;
@@ -41,7 +41,7 @@ final class SnapshotSchedule {
         replayBytes += Math.max(entryBytes, LEAST_ENTRY_BYTES);
         boolean wanted = replayBytes > wantedBytes || timeS - lastAtS > MOST_S;
         boolean due = logBytes > MOST_BYTES || (wanted && !memberBehind);
-        // Writing holds the ledger's thread, so it waits for the second after windows close.
+        // It waits for the second after windows close, when nobody waits for the disk.
         boolean justAfterClose =
                 Math.floorMod(timeS - settings.graceS() - 1, Math.min(settings.smallestS(), settings.flushS())) == 0;
         return (due && justAfterClose) || logBytes > 2 * MOST_BYTES;

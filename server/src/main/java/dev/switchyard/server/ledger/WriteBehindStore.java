@@ -17,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and stores a sealed window on a thread of its own, and serves it from its table meanwhile. */
@@ -30,6 +33,8 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
 
     /** A window leaves it only once it is in the store, so a read must look here first. */
     private final Map<Window, Unstored> unstored = new ConcurrentHashMap<>();
+
+    private final AtomicInteger pendingSnapshots = new AtomicInteger();
 
     WriteBehindStore(RocksSealedStore store) {
         this.store = store;
@@ -50,11 +55,13 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
 
     @Override
     public void put(Window window, long position, Bytes header, Source<Page> pages) {
+        awaitSnapshot();
         store.put(window, position, header, pages);
     }
 
     @Override
     public void putAhead(Window window, Source<Page> pages) {
+        awaitSnapshot();
         store.putAhead(window, pages);
     }
 
@@ -85,21 +92,65 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
         if (unstored.keySet().stream().anyMatch(window -> window.sizeS() == sizeS && window.startS() < startS)) {
             drain();
         }
+        awaitSnapshot();
         store.dropBefore(sizeS, startS);
     }
 
     @Override
     public SortedStore adjustments() {
-        return store.adjustments();
+        return new Adjustments(store.adjustments());
     }
 
     boolean isStoring() {
-        return !unstored.isEmpty();
+        return !unstored.isEmpty() || pendingSnapshots.get() > 0;
     }
 
-    void snapshotTo(Path folder) {
-        drain();
-        store.snapshotTo(folder);
+    /**
+     * Runs a task on the writer's thread, and gives it what adds the store to a snapshot's folder. That then holds just
+     * the writes that came before this call: later windows queue behind the task, and other writes wait for it.
+     */
+    void snapshotLater(Consumer<Consumer<Path>> task) {
+        pendingSnapshots.incrementAndGet();
+        writer.execute(() -> {
+            task.accept(store::snapshotTo);
+            pendingSnapshots.decrementAndGet();
+        });
+    }
+
+    private void awaitSnapshot() {
+        if (pendingSnapshots.get() > 0) {
+            drain();
+        }
+    }
+
+    private final class Adjustments implements SortedStore {
+        private final SortedStore stored;
+
+        Adjustments(SortedStore stored) {
+            this.stored = stored;
+        }
+
+        @Override
+        public void put(byte[] key, Bytes value) {
+            awaitSnapshot();
+            stored.put(key, value);
+        }
+
+        @Override
+        public Bytes get(byte[] key) {
+            return stored.get(key);
+        }
+
+        @Override
+        public void scan(byte[] from, byte[] until, Predicate<Bytes> visitor) {
+            stored.scan(from, until, visitor);
+        }
+
+        @Override
+        public void delete(byte[] from, byte[] until) {
+            awaitSnapshot();
+            stored.delete(from, until);
+        }
     }
 
     private void drain() {

@@ -1,0 +1,53 @@
+package dev.switchyard.server.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.spill.RunSet;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.storage.RocksSealedStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriteBehindStoreTest {
+    private static final Window BEFORE = new Window(60, 0);
+    private static final Window AFTER = new Window(60, 60);
+    private static final byte[] KEY = {1};
+
+    @TempDir
+    Path root;
+
+    @Test
+    void aSnapshotThatIsWrittenLaterHoldsJustTheWritesBeforeIt() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (WriteBehindStore store = new WriteBehindStore(RocksSealedStore.open(root.resolve("live"), null))) {
+            store.seal(BEFORE, 1, Bytes.utf8("before"), RunSet.NONE, () -> {});
+            store.adjustments().put(KEY, Bytes.utf8("before"));
+            CompletableFuture<Void> begin = new CompletableFuture<>();
+            store.snapshotLater(history -> {
+                begin.join();
+                history.accept(snapshot);
+            });
+            store.seal(AFTER, 2, Bytes.utf8("after"), RunSet.NONE, () -> {});
+            Thread adjuster = new Thread(() -> store.adjustments().put(KEY, Bytes.utf8("after")));
+            adjuster.start();
+            while (adjuster.isAlive() && adjuster.getState() != Thread.State.WAITING) {
+                Thread.onSpinWait();
+            }
+            begin.complete(null);
+            while (adjuster.isAlive()) {
+                Thread.onSpinWait();
+            }
+            assertThat(store.adjustments().get(KEY).copy()).asString().isEqualTo("after");
+        }
+        try (RocksSealedStore restored = RocksSealedStore.open(root.resolve("live"), snapshot)) {
+            assertThat(restored.header(BEFORE)).isNotNull();
+            assertThat(restored.header(AFTER)).isNull();
+            assertThat(restored.adjustments().get(KEY).copy()).asString().isEqualTo("before");
+        }
+    }
+}
