@@ -210,6 +210,12 @@ MISTAKES = {
     "a guarded window's backfill is not compared": [
         ("BackfillStep", "if (found.forbidden() == 0)", "if (true)"),
     ],
+    "a log that splits off lacks its parent's newest identities": [
+        ("PartitionState", "} else if (reader.routing().logs(settings) > logs) { closeGeneration(index);", "} else {"),
+    ],
+    "a leader goes on taking the events of a log that splits off": [
+        ("Admission", "advance.epochs().forEach(epoch -> partitioner = partitioner.withLogs(epoch.logCount(settings)));", ""),
+    ],
     "a version retires by log time alone": [
         ("Tenure", "if (ledger == null ||", "if (endsAtS > 0) { return null; } if (ledger == null ||"),
     ],

@@ -1,5 +1,7 @@
 package dev.switchyard.routing;
 
+import dev.switchyard.protocol.Partitioner;
+import java.util.TreeMap;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Verdict;
@@ -93,8 +95,7 @@ final class Chunk {
             for (int slot = piece.slot; slot < piece.slot + piece.count; slot++, position++) {
                 reader.next();
                 if (codes[position] == Verdict.UNKNOWN.code()) {
-                    int at = rest.append(piece.delivery, slot, 1, reader.length());
-                    System.arraycopy(array, reader.offset(), rest.array, at, reader.length());
+                    rest.take(piece.delivery, slot, reader);
                 } else {
                     piece.delivery.record(slot, 1, codes, position, loggedAtS);
                     settle(piece.delivery, slot, 1);
@@ -104,7 +105,27 @@ final class Chunk {
         return rest;
     }
 
-    void giveUp(Setback setback) {
+    /** Its events in chunks by log, each as old and as much in doubt as this one. */
+Map<Integer, Chunk> sortBy(Partitioner partitioner) {
+    Map<Integer, Chunk> parts = new TreeMap<>();
+    EventReader reader = new EventReader(bytes());
+    for (Piece piece : pieces) {
+        for (int slot = piece.slot; slot < piece.slot + piece.count; slot++) {
+            reader.next();
+            Chunk part = parts.computeIfAbsent(partitioner.log(reader), log -> new Chunk(sequence, createdMs, new byte[0]));
+            part.inDoubt = inDoubt;
+            part.take(piece.delivery, slot, reader);
+        }
+    }
+    return parts;
+}
+
+private void take(Delivery delivery, int slot, EventReader event) {
+    int at = append(delivery, slot, 1, event.length());
+    System.arraycopy(event.array(), event.offset(), array, at, event.length());
+}
+
+void giveUp(Setback setback) {
         for (Piece piece : pieces) {
             piece.delivery.explain(setback);
             settle(piece.delivery, piece.slot, piece.count);

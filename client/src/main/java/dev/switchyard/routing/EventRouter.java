@@ -37,15 +37,18 @@ public final class EventRouter implements AutoCloseable {
     private static final long MIN_GAP_MICROS = Long.getLong("switchyard.gap", 7_500);
     private static final long MAX_GAP_MICROS = 100_000;
 
-    private final Partitioner partitioner;
+    
     private final Leaders leaders;
     private final Carrier carrier;
     private final RoutingPolicy policy;
     private final ScheduledExecutorService loop;
-    private final List<LogQueue> queues;
+    private final List<LogQueue> queues = new ArrayList<>();
     private final AtomicLong heldBytes = new AtomicLong();
     private final Runnable round = TaskLoop.guarded(this::round);
-    private BooleanSupplier senderWaits = () -> false;
+    /** Has no log that lacks a queue. */
+private volatile Partitioner partitioner;
+
+private BooleanSupplier senderWaits = () -> false;
     private boolean running;
     private boolean closed;
 
@@ -61,10 +64,18 @@ public final class EventRouter implements AutoCloseable {
         this.carrier = carrier;
         this.policy = policy;
         this.loop = loop;
-        queues = IntStream.range(0, partitioner.logs())
-                .mapToObj(log -> new LogQueue(log, policy, heldBytes))
-                .toList();
+        growTo(partitioner.logs());
+}
+
+/** Takes note of a split. Events that wait for a log that has lost them are sorted again once it says so. */
+public synchronized void growTo(int logs) {
+    while (queues.size() < Math.min(logs, partitioner.partitions())) {
+        queues.add(new LogQueue(queues.size(), policy, heldBytes));
     }
+    if (queues.size() > partitioner.logs()) {
+        partitioner = partitioner.withLogs(queues.size());
+    }
+}
 
     /**
      * Copies the events and returns without waiting. The future always completes normally, mostly on the router's loop and
@@ -78,7 +89,8 @@ public final class EventRouter implements AutoCloseable {
         if (heldBytes.get() >= policy.maxBytes()) {
             delivery.refuse(Setback.OVERLOADED);
         } else {
-            enqueue(new Split(run, delivery, partitioner, queues.size()));
+            Partitioner known = partitioner;
+enqueue(new Split(run, delivery, known, known.logs()));
         }
         return delivery.done;
     }
@@ -200,8 +212,12 @@ public final class EventRouter implements AutoCloseable {
     }
 
     private synchronized void land(Flight flight, Verdicts verdicts, @Nullable Throwable failure) {
-        if (failure == null) {
-            flight.queue.answered(flight, verdicts, Loops.nowMs());
+        if (failure == null && verdicts.outcome() == Verdicts.Outcome.SPLIT) {
+growTo(verdicts.logs());
+if (flight.queue.withdraw(flight)) {
+flight.chunk.sortBy(partitioner).forEach((log, part) -> queues.get(log).adopt(part));
+}
+} else if (failure == null) { flight.queue.answered(flight, verdicts, Loops.nowMs());
         } else {
             flight.queue.failed(flight, Setback.of(Failures.of(failure)), Loops.nowMs());
         }

@@ -8,19 +8,31 @@ import com.dynatrace.hash4j.hashing.Hashing;
 /**
  * Maps a tenant to its bucket, an event to its partition, and a partition to the log that carries it. A log is numbered
  * as its first partition. All three mappings are part of the stored format.
+ *
+ * @param stride how many partitions apart a tenant's ways are. Splits leave it as it was at the founding.
  */
-public record Partitioner(int partitions, int logs, int spread) {
+public record Partitioner(int partitions, int logs, int spread, int stride) {
     public static final int BUCKETS = 4096;
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
     public Partitioner {
-        if (spread < 1 || spread > logs || logs > partitions || partitions > Settings.MAX_PARTITIONS) {
+        if (spread < 1 || stride < 1 || stride > logs || spread > logs || logs > partitions || partitions > Settings.MAX_PARTITIONS) {
             throw new MalformedException(
                     partitions + " partitions in " + logs + " logs cannot have a spread of " + spread);
         }
     }
 
-    public static int bucket(byte[] array, int tenantOffset, int tenantLength) {
+    /** As at a cluster's founding. Neighbouring logs share nodes, so a tenant's ways are spaced over the whole range. */
+public Partitioner(int partitions, int logs, int spread) {
+    this(partitions, logs, spread, logs / Math.max(1, spread));
+}
+
+/** After splits. An event stays in its log, or goes to one that has split from it. */
+public Partitioner withLogs(int count) {
+    return new Partitioner(partitions, count, spread, stride);
+}
+
+public static int bucket(byte[] array, int tenantOffset, int tenantLength) {
         return (int) HASH.hashBytesToLong(array, tenantOffset, tenantLength) & (BUCKETS - 1);
     }
 
@@ -51,7 +63,6 @@ public record Partitioner(int partitions, int logs, int spread) {
         }
         long idHash = HASH.hashBytesToLong(id, offset, length);
         int way = (int) (((idHash >>> 32) * spread) >>> 32);
-        // Neighbouring logs share nodes, so a tenant's ways are spaced over the whole range.
-        return way * (logs / spread);
+        return way * stride;
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * @param spread over how many logs one tenant's events are spread
  * @param flushS how often workers commit open windows, which bounds their replay after a failure
  * @param ledgerShards how many groups share the ledger's rows; with 1, the ledger's own group holds them
- * @param logs how many replicated logs carry the partitions
+ * @param logs how many replicated logs carry the partitions at first. They double as nodes join.
  */
 public record Settings(
         List<Long> windowsS,

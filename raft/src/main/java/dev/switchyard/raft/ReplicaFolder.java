@@ -25,10 +25,11 @@ record ReplicaFolder(Path path, GroupId group) {
         return Disk.readRecord(path.resolve("tombstone"), Report.class);
     }
 
-    /** Starts an empty replica. The identity comes last, so that a crash leaves either a whole replica or none. */
-    void create(Identity identity) throws IOException {
-        Disk.createFolder(path);
-        deleteData();
+    /** Starts a replica. The identity comes last, so that a crash leaves either a whole replica or none. */
+    void create(Identity identity, RatisReplica.Step fill) throws IOException {
+Disk.createFolder(path);
+deleteData();
+fill.run();
         Disk.writeRecord(path.resolve("identity"), identity);
     }
 

@@ -42,7 +42,7 @@ record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots snapshots)
                 size += chunk.length();
             }
         }
-        if (!part.equals(new Manifest.Part(part.name(), size, crc.getValue()))) {
+        if (!part.matches(size, crc.getValue())) {
             read(part, SUSPECT).join();
             String fault =
                     size < part.size() ? " ends early; a newer snapshot may have replaced it" : " fails its checksum";

@@ -41,7 +41,7 @@ final class Client {
 
     private final Cluster cluster;
     private final Referee referee;
-    private final Partitioner partitioner;
+    private Partitioner partitioner;
     private int unanswered;
     private int requests;
 
@@ -73,14 +73,23 @@ final class Client {
     void send(List<Usage> events, boolean backfill, BiConsumer<Usage, Verdict> judged) {
         unanswered += events.size();
         events.forEach(referee.events::sent);
-        events.stream()
+route(events, backfill, judged);
+}
+
+private void route(List<Usage> events, boolean backfill, BiConsumer<Usage, Verdict> judged) {
+events.stream()
                 .collect(Collectors.groupingBy(this::partitionOf, TreeMap::new, Collectors.toList()))
                 .forEach((partition, run) -> submit(partition, run, backfill, judged));
     }
 
     private void submit(int partition, List<Usage> run, boolean backfill, BiConsumer<Usage, Verdict> judged) {
         Consumer<Verdicts> answered = verdicts -> {
-            List<Usage> again = new ArrayList<>();
+            if (verdicts.outcome() == Verdicts.Outcome.SPLIT) {
+partitioner = partitioner.withLogs(Math.max(partitioner.logs(), verdicts.logs()));
+route(run, backfill, judged);
+return;
+}
+List<Usage> again = new ArrayList<>();
             for (int i = 0; i < run.size(); i++) {
                 if (verdicts.get(i) == Verdict.UNKNOWN) {
                     again.add(run.get(i));

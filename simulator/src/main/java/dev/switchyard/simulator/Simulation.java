@@ -61,19 +61,27 @@ final class Simulation {
                 world.oneOf(List.of(1, 1, 3, 5, 15)),
                 shards,
                 shards * perShard);
-        Map<Long, Long> windowsKeptS = world.chance(0.2) ? Map.of(settings.smallestS(), 10L) : Map.of();
+        settings = world.chance(0.4) ? withRoomToSplit(settings) : settings;
+Map<Long, Long> windowsKeptS = world.chance(0.2) ? Map.of(settings.smallestS(), 10L) : Map.of();
         Retention retention = new Retention(world.oneOf(List.of(0, 0, 10, 600)), windowsKeptS);
         return new Simulation(world, settings, retention, world.between(3, 5));
     }
 
-    /** Runs traffic, commands and faults for that long, and then demands a full recovery. Throws if a promise breaks. */
+    private static Settings withRoomToSplit(Settings settings) {
+return settings.withPartitions(settings.logs() * 4 + settings.ledgerShards()).withLedgerShards(settings.ledgerShards());
+}
+
+/** Runs traffic, commands and faults for that long, and then demands a full recovery. Throws if a promise breaks. */
     void run(long troubleMs) {
         AtomicBoolean troubled = new AtomicBoolean(true);
         Faults faults = new Faults(this);
         faults.start(client.machine, troubled::get);
         new Traffic(world, settings, client).start(troubled::get);
         new Operator(world, settings, client, referee.decisions).start(troubled::get);
-        world.runFor(troubleMs);
+        if (settings.partitions() > settings.logs()) {
+client.machine.every(world.between(5_000, 25_000), troubled::get, cluster::split);
+}
+world.runFor(troubleMs);
         troubled.set(false);
         faults.heal();
         new Recovery(this).demand();

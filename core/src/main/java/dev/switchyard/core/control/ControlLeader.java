@@ -254,7 +254,7 @@ public final class ControlLeader {
         if (!census.complete(state.roster, nowMs)) {
             return;
         }
-        new ReplicaBalancer(state.roster, census, nowMs).plan().ifPresent(this::propose);
+        place().ifPresent(this::propose);
         heirs = new Heirs(state.roster, census, nowMs).byNode();
         if (nowMs >= handOverAtMs) {
             errands.clear();
@@ -266,7 +266,17 @@ public final class ControlLeader {
         orderMoves();
     }
 
-    private void orderMoves() {
+    /** A new log is founded from its parent's replicas, so nothing moves during a split. */
+private Optional<? extends Change> place() {
+LogSplitter splitter = new LogSplitter(charter, state, census, nowMs);
+Births births = state.roster.births();
+if (births != null) {
+return splitter.born(births);
+}
+return new ReplicaBalancer(state.roster, census, nowMs).plan();
+}
+
+private void orderMoves() {
         errands.values().forEach(unsent -> unsent.removeIf(errand -> errand.moveTo() != null));
         new TreeMap<>(census.leaders(nowMs)).forEach((group, lead) -> {
             // A move that was given up halfway leaves a fourth replica.

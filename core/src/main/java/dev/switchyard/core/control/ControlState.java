@@ -108,7 +108,11 @@ public final class ControlState {
             new ClusterRules(this, "(cluster)").join(joined.members());
         } else if (change instanceof Change.Moves moves && moves.rosterRevision() == roster.revision()) {
             new ClusterRules(this, "(cluster)").move(moves);
-        } else if (change instanceof Change.JarChunk chunk) {
+        } else if (change instanceof Change.Split split && split.rosterRevision() == roster.revision()) {
+new ClusterRules(this, "(cluster)").split(split);
+} else if (change instanceof Change.Born born && born.rosterRevision() == roster.revision()) {
+roster = roster.withoutBirths();
+} else if (change instanceof Change.JarChunk chunk) {
             store(chunk);
         }
     }

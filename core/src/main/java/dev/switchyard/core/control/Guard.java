@@ -58,7 +58,7 @@ final class Guard {
             for (Census.Heard node : census.allUp(nowMs)) {
                 failure(ramp, lane, node.beat().member().name(), nowMs).ifPresent(reasons::add);
             }
-            for (int partition = 0; ledger != null && partition < state.settings.logs(); partition++) {
+            for (int partition = 0; ledger != null && partition < ledger.logs(); partition++) {
                 Census.Lead lead = leaders.get(GroupId.partition(partition));
                 if (lead != null) {
                     lag(ramp, lane, partition, lead, ledger, nowMs).ifPresent(reasons::add);

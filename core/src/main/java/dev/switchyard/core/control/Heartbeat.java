@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
  * @param witnessedMs the time by its {@link TimeWitness}; null if that cannot tell
  * @param certificateExpires null without TLS
+ * @param process differs with each start of the node
  */
 public record Heartbeat(
         Member member,
@@ -32,7 +33,7 @@ public record Heartbeat(
         boolean warmingUp,
         List<String> limitsReached,
         @Nullable Long witnessedMs,
-        @Nullable Instant certificateExpires) {
+        @Nullable Instant certificateExpires, long process) {
     /** A move copies a whole log, so few run into a node at once. */
     public static final int MOVES_INTO_A_NODE = 2;
 
@@ -89,7 +90,6 @@ public record Heartbeat(
                 null,
                 false,
                 List.of(),
-                witnessedMs,
-                null);
+                witnessedMs, null, 0);
     }
 }

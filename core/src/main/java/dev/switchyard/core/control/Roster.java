@@ -1,5 +1,7 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.timeline.LogCount;
+import org.jspecify.annotations.Nullable;
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +15,14 @@ import java.util.function.Consumer;
  *
  * @param moves where groups are going, one replica at a time
  * @param replaceAfterS how long a node may be down before its replicas are rebuilt elsewhere
+ * @param births null unless the logs have just split
  */
 public record Roster(
         long revision,
         NavigableMap<String, Seat> seats,
         NavigableMap<GroupId, List<String>> placement,
         NavigableMap<GroupId, List<String>> moves,
-        long replaceAfterS) {
+        long replaceAfterS, @Nullable Births births) {
     private static final long DEFAULT_REPLACE_AFTER_S = 60;
 
     /** A node has {@code started} once control has heard from it. After that it never founds a replica again. */
@@ -33,7 +36,7 @@ public record Roster(
                 seats,
                 Placement.founding(charter.founders(), charter.settings()),
                 new TreeMap<>(),
-                DEFAULT_REPLACE_AFTER_S);
+                DEFAULT_REPLACE_AFTER_S, null);
     }
 
     public List<Member> members() {
@@ -71,7 +74,7 @@ public record Roster(
     Roster withSeats(Consumer<NavigableMap<String, Seat>> change) {
         NavigableMap<String, Seat> changed = new TreeMap<>(seats);
         change.accept(changed);
-        return new Roster(revision + 1, changed, placement, moves, replaceAfterS);
+        return new Roster(revision + 1, changed, placement, moves, replaceAfterS, births);
     }
 
     Roster withMoves(Map<GroupId, List<String>> begun, Map<GroupId, List<String>> ended) {
@@ -80,10 +83,24 @@ public record Roster(
         NavigableMap<GroupId, List<String>> moving = new TreeMap<>(moves);
         moving.keySet().removeAll(ended.keySet());
         moving.putAll(begun);
-        return new Roster(revision + 1, seats, placed, moving, replaceAfterS);
+        return new Roster(revision + 1, seats, placed, moving, replaceAfterS, births);
     }
 
     Roster withReplaceAfter(long seconds) {
-        return new Roster(revision + 1, seats, placement, moves, seconds);
-    }
+        return new Roster(revision + 1, seats, placement, moves, seconds, births);
+}
+
+/** Each new log starts on its parent's nodes. */
+Roster withBirths(Births begun) {
+NavigableMap<GroupId, List<String>> placed = new TreeMap<>(placement);
+LogCount split = begun.count();
+for (int log = split.logs() / 2; log < split.logs(); log++) {
+placed.put(GroupId.partition(log), nodesOf(GroupId.partition(split.parentOf(log))));
+}
+return new Roster(revision + 1, seats, placed, moves, replaceAfterS, begun);
+}
+
+Roster withoutBirths() {
+return new Roster(revision + 1, seats, placement, moves, replaceAfterS, null);
+}
 }

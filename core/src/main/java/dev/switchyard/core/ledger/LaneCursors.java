@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Decoder;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Through which tick one lane has committed in each partition, with the chunks of commits that are still arriving. */
 final class LaneCursors {
-    private final long[] cursorsS;
+    private long[] cursorsS;
     private final int shards;
     private final Map<Integer, StagedCommit> staged = new TreeMap<>();
     private long busyUntilS;
@@ -20,14 +21,22 @@ final class LaneCursors {
     /** Windows, and the root, see no cursor past this tick. */
     private long capS = Long.MAX_VALUE;
 
-    LaneCursors(Settings settings, long timeS) {
-        shards = settings.ledgerShards();
-        cursorsS = new long[settings.logs()];
-        Arrays.fill(cursorsS, timeS);
-    }
+    /** @param bornS by log, the tick at which it begins */
+LaneCursors(Settings settings, long timeS, long[] bornS) {
+shards = settings.ledgerShards();
+cursorsS = Arrays.stream(bornS).map(firstS -> Math.max(firstS, timeS)).toArray();
+}
+
+/** Adds the logs of a split. Windows wait for them from the next tick on. */
+void addLogs(LogCount split) {
+int before = cursorsS.length;
+cursorsS = Arrays.copyOf(cursorsS, split.logs());
+Arrays.fill(cursorsS, before, cursorsS.length, split.sinceS());
+lowestS = -1;
+}
 
     boolean isNext(Commit chunk) {
-        return chunk.fromS() == cursorsS[chunk.partition()];
+        return chunk.partition() < cursorsS.length && chunk.fromS() == cursorsS[chunk.partition()];
     }
 
     /** Takes a chunk of the next commit. If that makes it whole, returns its earlier chunks, which last until {@link #unstage}. */
@@ -91,7 +100,8 @@ final class LaneCursors {
     }
 
     void moveShard(int shard, long[] toS) {
-        for (int i = 0; i < toS.length; i++) {
+        // A log that is not known here yet can have committed nothing.
+for (int i = 0; i < Math.min(toS.length, cursorsS.length / shards); i++) {
             move(shard + i * shards, toS[i]);
         }
     }
@@ -153,8 +163,8 @@ final class LaneCursors {
         out.putList(staged.values(), commit -> commit.write(out));
     }
 
-    static LaneCursors read(Decoder in, Settings settings, RowSpace space) {
-        LaneCursors lane = new LaneCursors(settings, 0);
+    static LaneCursors read(Decoder in, Settings settings, int logs, RowSpace space) {
+LaneCursors lane = new LaneCursors(settings, 0, new long[logs]);
         lane.busyUntilS = in.getVarint();
         Arrays.setAll(lane.cursorsS, partition -> in.getVarint());
         in.getList(each -> StagedCommit.read(each, space))

@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
@@ -51,13 +52,17 @@ final class Progress {
 
     /** A lane's cursors start with its first epoch, which precedes every tick at which it can have a row. */
     void addEpoch(Epoch epoch) {
-        routing = routing.with(List.of(epoch));
+        LogCount split = epoch.logs();
+if (split != null && split.logs() > logs()) {
+lanes.values().forEach(cursors -> cursors.addLogs(split));
+}
+routing = routing.with(List.of(epoch));
         recent = recent.with(List.of(epoch));
         epoch.lanes().forEach(lane -> addLane(lane, timeS));
     }
 
     LaneCursors addLane(Lane lane, long afterS) {
-        return lanes.computeIfAbsent(lane, added -> new LaneCursors(settings, afterS));
+        return lanes.computeIfAbsent(lane, added -> new LaneCursors(settings, afterS, routing.bornS(settings)));
     }
 
     void tick(long tickS, Shadows shadows) {
@@ -77,7 +82,11 @@ final class Progress {
         return timeS;
     }
 
-    long firstTickS() {
+    int logs() {
+return routing.logs(settings);
+}
+
+long firstTickS() {
         return firstTickS;
     }
 
@@ -223,7 +232,7 @@ final class Progress {
         routing = in.getJson(Routing.class);
         recent = timeS == 0 ? routing : routing.prunedAt(timeS, settings);
         for (int left = in.getInt(); left > 0; left--) {
-            lanes.put(in.getJson(Lane.class), LaneCursors.read(in, settings, space));
+            lanes.put(in.getJson(Lane.class), LaneCursors.read(in, settings, logs(), space));
         }
     }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
     private final Settings settings;
     private final int partition;
-    private final Partitioner partitioner;
+    private Partitioner partitioner;
     private final IdentityKey key;
     private final IdentityLookup identities;
     private final BlockWriter block;
@@ -45,12 +45,12 @@ final class Admission {
     private boolean[] remembered = new boolean[256];
     private @Nullable Search search;
 
-    Admission(Settings settings, int partition, IdentityKey key, IdentityLookup identities, ParkingRoom room) {
+    Admission(Settings settings, int logs, int partition, IdentityKey key, IdentityLookup identities, ParkingRoom room) {
         this.settings = settings;
         this.partition = partition;
         this.key = key;
         this.identities = identities;
-        partitioner = settings.partitioner();
+        partitioner = settings.partitioner().withLogs(logs);
         parking = new ParkingShares(settings, room);
         block = new BlockWriter(key);
         run = new ScannedRun(key);
@@ -82,8 +82,10 @@ final class Admission {
             return null;
         }
         block.number(run);
-        findValid();
-        long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
+        if (!findValid()) {
+return Verdicts.split(partitioner.logs());
+}
+long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
         parking.beginRun();
         byte[] codes = judgeTimes(logTimeS, realTimeMs, unopened);
         if (ifLate != Verdict.TOO_LATE) {
@@ -100,12 +102,18 @@ final class Admission {
         return Objects.requireNonNull(search);
     }
 
-    private void findValid() {
+    /** Returns false if some event has gone to another log with a split. */
+private boolean findValid() {
         for (int i = 0; i < run.count(); i++) {
             int bucket = run.bucket(i);
             // In any other log it would miss its original and count twice.
-            valid[i] = bucket != ScannedRun.INVALID && partitioner.log(bucket, run.shift(i, partitioner)) == partition;
-        }
+            int log = bucket == ScannedRun.INVALID ? -1 : partitioner.log(bucket, run.shift(i, partitioner));
+valid[i] = log == partition;
+if (log > partition && log % settings.logs() == partition % settings.logs()) {
+return false;
+}
+}
+return true;
     }
 
     /** The verdicts as they would be if no event were a duplicate. */
@@ -203,6 +211,7 @@ final class Admission {
         long latestS = latestNanos / EventFormat.NANOS_PER_SECOND + 1;
         if (advance != null) {
             parking.release(advance.lastS());
+advance.epochs().forEach(epoch -> partitioner = partitioner.withLogs(epoch.logCount(settings)));
         }
         parked.clear();
         parkedBytes = 0;

@@ -1,5 +1,6 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.EpochJson;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
@@ -14,6 +15,7 @@ import java.util.List;
  * from it, and it is the partition's snapshot.
  *
  * @param served how many seconds the partition has been serving, without outages and backlogs of ticks
+ * @param servedAtSplit that count when the logs last split; 0 if they never have
  */
 public record Checkpoint(
         long index,
@@ -23,7 +25,7 @@ public record Checkpoint(
         long served,
         Routing routing,
         List<Parked> parked,
-        Missing missing) {
+        Missing missing, long servedAtSplit) {
     public static final Checkpoint START = new Checkpoint(-1, -1, 0, 0, 0, Routing.EMPTY, List.of());
 
     private static final int FORMAT = 2;
@@ -41,10 +43,15 @@ public record Checkpoint(
     /** With all its parked events. */
     public Checkpoint(
             long index, long barrier, long nextBatch, long timeS, long served, Routing routing, List<Parked> parked) {
-        this(index, barrier, nextBatch, timeS, served, routing, parked, Missing.NONE);
+        this(index, barrier, nextBatch, timeS, served, routing, parked, Missing.NONE, 0);
     }
 
-    /**
+    /** Where a log begins that splits from another. It goes on with its parent's count of served seconds, by which their identities expire. */
+static Checkpoint ofNewLog(LogCount split, long served, Routing routing) {
+return new Checkpoint(split.firstIndex(), -1, 0, split.sinceS(), served, routing, List.of(), Missing.NONE, served);
+}
+
+/**
      * Every commit after this log time can be made from here. An event is committed by the time that its smallest window
      * closes, so from then on it does no harm to miss it.
      */
@@ -61,14 +68,14 @@ public record Checkpoint(
     Checkpoint withoutParked() {
         long throughS = parked.stream().mapToLong(Parked::opensAtS).reduce(missing.throughS, Math::max);
         Missing all = new Missing(throughS, missing.bytes + parkedBytes());
-        return new Checkpoint(index, barrier, nextBatch, timeS, served, routing, List.of(), all);
+        return new Checkpoint(index, barrier, nextBatch, timeS, served, routing, List.of(), all, servedAtSplit);
     }
 
     public Bytes encode() {
         Encoder out = new Encoder().putByte(FORMAT).putSigned(index).putSigned(barrier);
         out.putVarint(nextBatch).putVarint(timeS).putVarint(served).putJson(routing);
         out.putList(parked, run -> run.write(out));
-        return out.putVarint(missing.throughS).putVarint(missing.bytes).bytes();
+        return out.putVarint(missing.throughS).putVarint(missing.bytes).putVarint(servedAtSplit).bytes();
     }
 
     public static Checkpoint decode(Bytes bytes) {
@@ -82,6 +89,6 @@ public record Checkpoint(
                 in.getVarint(),
                 EpochJson.routing(in.getBytes()),
                 in.getList(Parked::read),
-                whole ? Missing.NONE : new Missing(in.getVarint(), in.getVarint()));
+                whole ? Missing.NONE : new Missing(in.getVarint(), in.getVarint()), whole ? 0 : in.getVarint());
     }
 }

@@ -35,6 +35,7 @@ public final class LogReader {
     /** A checkpoint needs none, as it follows a tick. */
     private long lastBackfill;
 
+private long servedAtSplit;
     private Routing routing;
 
     public LogReader(Settings settings, Checkpoint from) {
@@ -49,6 +50,7 @@ public final class LogReader {
         nextBatch = from.nextBatch();
         timeS = from.timeS();
         served = from.served();
+servedAtSplit = from.servedAtSplit();
         routing = from.routing();
         parked = new ParkedEvents(from, keptBytes);
     }
@@ -86,7 +88,9 @@ public final class LogReader {
         if (advance.afterS() != timeS) {
             throw new IllegalStateException("ticks after " + advance.afterS() + " follow " + timeS);
         }
-        routing = routing.with(advance.epochs());
+        int logs = routing.logs(settings);
+routing = routing.with(advance.epochs());
+servedAtSplit = routing.logs(settings) > logs ? served : servedAtSplit;
         boolean flushes = settings.flushesBetween(timeS, advance.lastS());
         for (long tickS : advance.ticksS()) {
             // Before the tick itself, which may be a jump that also closes and seals their windows.
@@ -101,7 +105,7 @@ public final class LogReader {
     }
 
     Checkpoint checkpoint() {
-        return new Checkpoint(index, barrier, nextBatch, timeS, served, routing, parked.held(), parked.missing());
+        return new Checkpoint(index, barrier, nextBatch, timeS, served, routing, parked.held(), parked.missing(), servedAtSplit);
     }
 
     public long index() {
@@ -125,7 +129,11 @@ public final class LogReader {
         return lastBackfill;
     }
 
-    long served() {
+    long servedAtSplit() {
+return servedAtSplit;
+}
+
+long served() {
         return served;
     }
 

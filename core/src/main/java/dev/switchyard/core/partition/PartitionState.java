@@ -1,5 +1,6 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.IdentityKey;
@@ -26,6 +27,9 @@ public final class PartitionState {
     private static final int WHOLE_CHECKPOINTS = 3;
 
     private static final int LEAST_REHEARSED_BYTES = 4096;
+/** For how long after a split nothing is forgotten, so that a new log that is founded late still inherits it all. */
+private static final long INHERITANCE_S = 120;
+
     private static final LogReader.Listener IGNORE = new LogReader.Listener() {};
 
     private final Settings settings;
@@ -41,6 +45,9 @@ public final class PartitionState {
     private long checkpointedBytes;
     private long trimS;
     private long lastEventsIndex;
+/** Where the last generation of identities was closed. */
+private long closedIndex;
+
     private boolean rehearsable;
     private @Nullable Bookmark bookmark;
 
@@ -74,14 +81,16 @@ public final class PartitionState {
         if (from.index() > snapshot.index()) {
             identities.closeGeneration(from.index(), 0, from.timeS());
         }
-        identities.forget(from.served(), from.timeS());
-        reader = new LogReader(settings, from, room.keptBytes());
+        closedIndex = from.index();
+reader = new LogReader(settings, from, room.keptBytes());
+forget();
     }
 
     public void apply(long index, Bytes bytes) {
         PartitionEntry entry = PartitionEntry.decode(bytes);
         long beforeS = reader.timeS();
         long served = reader.served();
+int logs = reader.routing().logs(settings);
         boolean valid = reader.read(index, entry, IGNORE);
         rehearsable = false;
         if (entry instanceof PartitionEntry.Barrier barrier && !barrier.ofOlderRelease()) {
@@ -97,8 +106,10 @@ public final class PartitionState {
             trimS = Math.max(trimS, batch.trimS());
             if (settings.flushesBetween(beforeS, reader.timeS())) {
                 checkpoint(index);
-            }
-        }
+} else if (reader.routing().logs(settings) > logs) {
+closeGeneration(index);
+}
+}
         if (leader != null) {
             leader.applied(index, entry, valid);
         }
@@ -134,10 +145,33 @@ public final class PartitionState {
         identities.add(known == null ? scratch : known, earliestS, batch.latestS());
     }
 
-    private void checkpoint(long index) {
-        identities.closeGeneration(index, keepThrough, reader.timeS());
-        identities.forget(reader.served(), reader.timeS());
-        keepThrough = 0;
+    private void closeGeneration(long index) {
+identities.closeGeneration(index, keepThrough, reader.timeS());
+keepThrough = 0;
+closedIndex = index;
+}
+
+private void forget() {
+boolean bequeathing = reader.routing().logs(settings) > settings.logs() && reader.served() - reader.servedAtSplit() < INHERITANCE_S;
+identities.forget(bequeathing ? reader.servedAtSplit() : reader.served(), reader.timeS());
+}
+
+/**
+ * What a replica of the log that has split from this one starts with; null until this replica has applied that split.
+ *
+ * @param all every epoch up to the split, at least
+ */
+public @Nullable Inheritance inheritance(LogCount split, Routing all) {
+if (reader.routing().logs(settings) != split.logs()) {
+return null;
+}
+Routing routing = all.through(split).prunedAt(split.sinceS(), settings);
+return new Inheritance(Checkpoint.ofNewLog(split, reader.servedAtSplit(), routing), closedIndex);
+}
+
+private void checkpoint(long index) {
+        closeGeneration(index);
+forget();
         Checkpoint reached = reader.checkpoint();
         bookmark = new Bookmark(lastEventsIndex, new TreeMap<>(unrecorded), reached.withoutParked());
         checkpoints.add(reached);
@@ -189,7 +223,13 @@ public final class PartitionState {
         return found;
     }
 
-    /** The checkpoint that should now become the snapshot, if trimming to it frees at least this much log time. */
+    /** As {@link #checkpointFor}, or the start of a log that split from another only later, and so has nothing earlier. */
+public @Nullable Checkpoint checkpointOrStartFor(long cursorS) {
+    Checkpoint found = checkpointFor(cursorS);
+    return found == null && checkpoints.get(0).barrier() < 0 ? checkpoints.get(0) : found;
+}
+
+/** The checkpoint that should now become the snapshot, if trimming to it frees at least this much log time. */
     public @Nullable Checkpoint takeTrimPoint(long leastS) {
         Checkpoint point = checkpointFor(trimS);
         if (point == null
@@ -236,8 +276,7 @@ public final class PartitionState {
     /** With the events of the entry that was just applied, if {@link #canRehearse}. */
     public Rehearsal rehearse(int partition, Bytes applied) {
         Batch batch = (Batch) PartitionEntry.decode(applied);
-        return new Rehearsal(
-                settings, partition, key, identities, timeS(), new BlockReader(batch.events(), reader.names()));
+        return new Rehearsal(settings, routing().logs(settings), partition, key, identities, timeS(), new BlockReader(batch.events(), reader.names()));
     }
 
     /** Starts to lead. The nonce must differ from every other leader's, past and future. */
@@ -245,8 +284,8 @@ public final class PartitionState {
         follow();
         leader = new PartitionLeader(
                 reader,
-                () -> new Admission(settings, partition, key, identities, room),
-                unrecordedBackfills().keySet(),
+                () -> new Admission(settings, reader.routing().logs(settings), partition, key, identities, room),
+ unrecordedBackfills().keySet(),
                 log,
                 nonce);
         return leader;

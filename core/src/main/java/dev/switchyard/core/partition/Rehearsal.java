@@ -52,7 +52,8 @@ public final class Rehearsal {
     }
 
     private final Settings settings;
-    private final int partition;
+    private final int logs;
+private final int partition;
     private final IdentityKey key;
     private final IdentityLookup identities;
     private final long timeS;
@@ -61,13 +62,13 @@ public final class Rehearsal {
     private int runs;
 
     Rehearsal(
-            Settings settings,
-            int partition,
+            Settings settings, int logs, int partition,
             IdentityKey key,
             IdentityLookup identities,
             long timeS,
             BlockReader event) {
         this.settings = settings;
+this.logs = logs;
         this.partition = partition;
         this.key = key;
         this.identities = new ReadOnly(identities);
@@ -99,6 +100,6 @@ public final class Rehearsal {
     }
 
     private Admission admissionUnder(IdentityKey chosen) {
-        return new Admission(settings, partition, chosen, identities, ParkingRoom.UNLIMITED);
+        return new Admission(settings, logs, partition, chosen, identities, ParkingRoom.UNLIMITED);
     }
 }

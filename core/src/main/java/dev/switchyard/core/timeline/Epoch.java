@@ -1,5 +1,6 @@
 package dev.switchyard.core.timeline;
 
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Partitioner;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param shadows buckets that a version also computes for comparison, in the smallest windows only
  * @param guard what must hold before its windows seal
  * @param order takes effect at once, not at the boundary, and is not repeated by later epochs
+ * @param logs null until the logs first split
  */
 public record Epoch(
         long number,
@@ -23,7 +25,7 @@ public record Epoch(
         Map<String, BucketSet> owners,
         Map<String, BucketSet> shadows,
         @Nullable GuardTerms guard,
-        @Nullable LedgerOrder order) {
+        @Nullable LedgerOrder order, @Nullable LogCount logs) {
     public Epoch {
         owners = Collections.unmodifiableMap(new TreeMap<>(owners));
         shadows = Collections.unmodifiableMap(new TreeMap<>(shadows));
@@ -35,8 +37,12 @@ public record Epoch(
         }
     }
 
-    public static Epoch first(String version) {
-        return new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null);
+    public int logCount(Settings settings) {
+return logs == null ? settings.logs() : logs.logs();
+}
+
+public static Epoch first(String version) {
+        return new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null, null);
     }
 
     public BucketSet buckets(Lane lane) {

@@ -1,5 +1,7 @@
 package dev.switchyard.core.timeline;
 
+import java.util.Objects;
+import java.util.Arrays;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
@@ -18,7 +20,25 @@ public record Routing(List<Epoch> epochs) {
         return epochs.get(epochs.size() - 1);
     }
 
-    /** Adds the epochs that it lacks. */
+    /** How many logs there are as of its newest epoch. */
+public int logs(Settings settings) {
+    return epochs.isEmpty() ? settings.logs() : newest().logCount(settings);
+}
+
+/** By log, the tick at which it begins: 0, unless it split from another. It needs every epoch. */
+public long[] bornS(Settings settings) {
+    long[] bornS = new long[logs(settings)];
+    epochs.stream().map(Epoch::logs).filter(Objects::nonNull).distinct()
+            .forEach(split -> Arrays.fill(bornS, split.logs() / 2, split.logs(), split.sinceS()));
+    return bornS;
+}
+
+/** Up to and with the epoch of a split. */
+public Routing through(LogCount split) {
+    return new Routing(List.copyOf(epochs.subList(0, 1 + epochs.stream().map(Epoch::logs).toList().indexOf(split))));
+}
+
+/** Adds the epochs that it lacks. */
     public Routing with(List<Epoch> more) {
         Routing routing = this;
         for (Epoch epoch : more) {

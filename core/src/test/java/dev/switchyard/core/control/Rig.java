@@ -236,7 +236,7 @@ final class Rig {
                                 warmingUp.contains(name),
                                 List.of(),
                                 witness.timeMs(nowMs),
-                                certificates.get(name)),
+                                certificates.get(name), 0),
                         nowMs);
                 for (Errand errand : leader.takeErrands(name)) {
                     replicas.compute(

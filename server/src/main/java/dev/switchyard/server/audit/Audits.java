@@ -73,12 +73,12 @@ public final class Audits {
                         409, window + " is from before this cluster was restored, so its events are not all here");
             }
             return ledger.owners(window)
-                    .thenCompose(epoch -> compare(header, view.totals(), epoch.orElseThrow(), version));
+                    .thenCompose(epoch -> ledger.summary().thenCompose(now -> compare(header, view.totals(), epoch.orElseThrow(), now.logs(), version)));
         });
     }
 
     private CompletableFuture<AuditReport> compare(
-            WindowHeader header, Totals totals, Epoch epoch, @Nullable String version) {
+            WindowHeader header, Totals totals, Epoch epoch, int logs, @Nullable String version) {
         Map<String, String> builds = new TreeMap<>();
         List<Replay> orders = new ArrayList<>();
         Window window = header.window();
@@ -91,7 +91,7 @@ public final class Audits {
                                 + " is retired or was never deployed: deploy its build under a new name, and audit with that version");
             }
             builds.put(name, build.id());
-            for (int partition = 0; partition < settings.logs(); partition++) {
+            for (int partition = 0; partition < logs; partition++) {
                 orders.add(new Replay(
                         partition,
                         name,

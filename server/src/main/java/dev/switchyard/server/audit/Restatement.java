@@ -109,8 +109,7 @@ final class Restatement {
     }
 
     private void check() {
-        IntStream.range(0, settings.logs())
-                .mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
+        IntStream.range(0, adjustments.cut().join().cursors().size()).mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
                 .toList()
                 .forEach(CompletableFuture::join);
         for (long sizeS : settings.windowsS()) {
@@ -225,7 +224,7 @@ final class Restatement {
 
     /** With just the backfilled events that the cut's adjustments hold, so that both sides count the same events. */
     private WindowTables computeAgain(Piece piece, RemoteAdjustments.Cut cut) {
-        List<Replay> replays = IntStream.range(0, settings.logs())
+        List<Replay> replays = IntStream.range(0, cut.cursors().size())
                 .mapToObj(partition -> new Replay(
                         partition,
                         version,

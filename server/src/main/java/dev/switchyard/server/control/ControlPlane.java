@@ -1,5 +1,6 @@
 package dev.switchyard.server.control;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.switchyard.core.control.ClockTrouble;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
@@ -54,6 +55,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration LEADERLESS_STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final long REJOIN_EVERY_MS = 500;
+    private static final long NEW_LOGS_EVERY_MS = 50;
 
     private final NodeConfig config;
     private final Rpc rpc;
@@ -104,7 +106,30 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         return created;
     }
 
-    /**
+    /** From now on it founds this node's replicas of each log that splits off. Call it after {@link #start}. */
+public void foundNewLogs(NewLogs seeds) {
+    AtomicBoolean looking = new AtomicBoolean();
+    onChange(() -> {
+        if (copy.get().roster().births() != null && looking.compareAndSet(false, true)) {
+            disk.execute(() -> foundNewLogs(seeds, looking));
+        }
+    });
+}
+
+/** A new log takes no events until it is founded, so this looks far more often than control speaks. */
+private void foundNewLogs(NewLogs seeds, AtomicBoolean looking) {
+    boolean done = true;
+    try {
+        done = steward.foundNewLogs(seeds);
+    } finally {
+        looking.set(!done);
+    }
+    if (!done) {
+        disk.schedule(() -> foundNewLogs(seeds, looking), NEW_LOGS_EVERY_MS, TimeUnit.MILLISECONDS);
+    }
+}
+
+/**
      * Founds this node's replicas if it was told to and has none, and begins to follow control.
      *
      * @return completes once the node knows the cluster's tokens and members, which needs a peer if its folder is empty

@@ -42,7 +42,8 @@ public final class Ingest implements AutoCloseable {
     private static final int MOST_DIRECT_NODES = Integer.getInteger("switchyard.mostDirectNodes", 256);
 
     private final ScheduledExecutorService loop = Loops.start("ingest");
-    private final ClusterLink link;
+    private final Settings settings;
+private final ClusterLink link;
     private final LeaderScout scout;
     private final Submissions submissions;
     private final PartitionIngress local;
@@ -71,11 +72,11 @@ public final class Ingest implements AutoCloseable {
             PartitionIngress ingress,
             PartitionIngress backfill) {
         this.link = link;
-        Settings settings = config.charter().settings();
+        settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
         refusals = new Refusals(config.data(), config.self().name(), peers, link);
-        int partitions = settings.logs();
-        submissions = new Submissions(partitions, loop);
+        
+        submissions = new Submissions(settings.partitions(), loop);
         local = refusals.around(ingress);
         fromClients = refusals.around((partition, events) -> ClientCheck.submit(ingress, partition, events));
         localBackfill = refusals.aroundBackfill(backfill);
@@ -92,7 +93,7 @@ public final class Ingest implements AutoCloseable {
         relay = new Relay(toLeaders);
         toRelays = new EventRouter(
                 settings.partitioner(),
-                Relay.chosenBy(self, partitions, leaders),
+                Relay.chosenBy(self, this::logs, leaders),
                 carrier(self, relay, new RpcCarrier(peers, IngestProtocol.RELAY)),
                 policy,
                 routing);
@@ -157,8 +158,14 @@ public final class Ingest implements AutoCloseable {
         port.register(IngestProtocol.COLLECT, submissions::collect);
     }
 
-    private void look() {
+    private int logs() {
+return link.timeline().routing().logs(settings);
+}
+
+private void look() {
         scout.look();
+int logs = logs();
+List.of(toLeaders, toRelays, backfillToLeaders).forEach(router -> router.growTo(logs));
         large = link.members().size() > MOST_DIRECT_NODES;
     }
 }

@@ -1,5 +1,7 @@
 package dev.switchyard.server.ingest;
 
+import java.util.stream.IntStream;
+import java.util.function.IntSupplier;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
@@ -31,11 +33,11 @@ final class Relay implements PartitionIngress {
     }
 
     /** Names, in place of each partition's leader, the relay that this gateway uses for it. */
-    static Leaders chosenBy(String gateway, int partitions, Leaders leaders) {
+    static Leaders chosenBy(String gateway, IntSupplier logs, Leaders leaders) {
         int choice = Math.floorMod(gateway.hashCode(), RELAYS_PER_BLOCK);
         return partition -> {
             int first = partition.value() / BLOCK_PARTITIONS * BLOCK_PARTITIONS;
-            int size = Math.min(BLOCK_PARTITIONS, partitions - first);
+            int size = Math.min(BLOCK_PARTITIONS, Math.max(logs.getAsInt(), partition.value() + 1) - first);
             return leaders.leader(GroupId.partition(first + choice * size / RELAYS_PER_BLOCK));
         };
     }
@@ -51,7 +53,11 @@ final class Relay implements PartitionIngress {
     }
 
     private static Verdicts verdicts(BatchResult result) {
-        if (result.verdict(0) == Verdict.UNKNOWN && !result.wasInDoubt(0)) {
+        // One reply cannot speak for a run that a split has divided between two logs.
+if (IntStream.range(1, result.size()).anyMatch(event -> result.loggedAtS(event) != result.loggedAtS(0))) {
+return Verdicts.of(Verdicts.Outcome.IN_DOUBT);
+}
+if (result.verdict(0) == Verdict.UNKNOWN && !result.wasInDoubt(0)) {
             return Verdicts.of(result.overloaded() ? Verdicts.Outcome.OVERLOADED : Verdicts.Outcome.NOT_LEADER);
         }
         byte[] codes = new byte[result.size()];

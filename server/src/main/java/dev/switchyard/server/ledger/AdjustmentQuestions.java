@@ -27,12 +27,12 @@ final class AdjustmentQuestions {
 
     private AdjustmentQuestions() {}
 
-    static Map<Integer, Function<Decoder, Question>> byMethod(Settings settings) {
+    static Map<Integer, Function<Decoder, Question>> byMethod() {
         return Map.of(
                 LedgerWire.ADJUST, in -> adjust(AdjustmentSlice.read(in)),
                 LedgerWire.ADJUSTMENT_PAGE, in -> page(in.getJson(RemoteAdjustments.PageQuery.class), in.getVarint()),
                 LedgerWire.ADJUSTMENT_BLOCKS, in -> blocks(in.getJson(RemoteAdjustments.Span.class)),
-                LedgerWire.ADJUSTMENT_CUT, in -> cut(settings.logs()),
+                LedgerWire.ADJUSTMENT_CUT, in -> cut(),
                 LedgerWire.ADJUSTMENT_FRAMES, in -> frames(in.getVarint(), in.getVarint()));
     }
 
@@ -43,10 +43,10 @@ final class AdjustmentQuestions {
                 .after(Offer.of(slice));
     }
 
-    private static Question cut(int partitions) {
+    private static Question cut() {
         return Question.of(reads -> Json.encode(new RemoteAdjustments.Cut(
                         reads.adjustments().newest(),
-                        IntStream.range(0, partitions)
+                        IntStream.range(0, reads.logs())
                                 .mapToObj(reads::backfillCursor)
                                 .toList())))
                 .after(null);

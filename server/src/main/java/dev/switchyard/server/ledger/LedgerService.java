@@ -50,7 +50,7 @@ public final class LedgerService {
         this.readers = readers;
         this.root = root;
         serve(peerPort, LedgerWire.COMMIT, LedgerService::commit);
-        AdjustmentQuestions.byMethod(charter.settings()).forEach((method, parse) -> serve(peerPort, method, parse));
+        AdjustmentQuestions.byMethod().forEach((method, parse) -> serve(peerPort, method, parse));
         serve(peerPort, LedgerWire.REPORT, in -> report(in.getJson(ShardReport.class)));
         serve(peerPort, LedgerWire.WINDOWS, in -> windows(in.getJson(WindowsQuery.class)));
         serve(peerPort, LedgerWire.SHARD_ROWS, in -> shardRows(in.getJson(RowsQuery.class)));

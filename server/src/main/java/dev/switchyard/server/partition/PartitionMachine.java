@@ -1,5 +1,10 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.server.control.NewLogs;
+import java.util.concurrent.atomic.AtomicReference;
+import dev.switchyard.core.partition.Inheritance;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
@@ -224,10 +229,7 @@ final class PartitionMachine implements ReplicatedMachine {
         node.background().execute(() -> {
             try (files) {
                 files.verify();
-                var unused = replica.trim(point.index(), into -> {
-                    Files.write(into.resolve(CHECKPOINT_FILE), point.encode().copy());
-                    files.writeTo(into);
-                });
+                var unused = replica.trim(point.index(), snapshotOf(point, files));
             } catch (DamagedFileException e) {
                 loop.execute(() -> damaged(current, e));
             } catch (IOException e) {
@@ -305,7 +307,33 @@ final class PartitionMachine implements ReplicatedMachine {
         });
     }
 
-    void wake() {
+    /** See {@link NewLogs#seed}. */
+void bequeath(LogCount split, Routing all, Consumer<Replica.SnapshotWriter> found) {
+    record Estate(Checkpoint start, IdentitySnapshot files) {}
+    AtomicReference<@Nullable Estate> taken = new AtomicReference<>();
+    loop.await(() -> {
+        Open current = open;
+        Inheritance left = current == null ? null : current.state.inheritance(split, all);
+        if (current != null && left != null) {
+            taken.set(new Estate(left.start(), current.identities.snapshot(left.identitiesThrough())));
+        }
+    });
+    Estate estate = taken.get();
+    if (estate != null) {
+        try (IdentitySnapshot files = estate.files) {
+            found.accept(snapshotOf(estate.start, files));
+        }
+    }
+}
+
+private static Replica.SnapshotWriter snapshotOf(Checkpoint point, IdentitySnapshot files) {
+    return into -> {
+        Files.write(into.resolve(CHECKPOINT_FILE), point.encode().copy());
+        files.writeTo(into);
+    };
+}
+
+void wake() {
         Leadership leading = leadership;
         if (leading != null) {
             loop.execute(leading::poll);

@@ -1,5 +1,9 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.server.control.NewLogs;
+import java.util.function.Consumer;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.partition.Cadence;
@@ -146,7 +150,15 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return machine;
     }
 
-    public void timelineChanged() {
+    /** See {@link NewLogs#seed}. */
+public void seed(int log, LogCount split, Routing all, Consumer<Replica.SnapshotWriter> found) {
+    PartitionMachine parent = machines.get(split.parentOf(log));
+    if (parent != null) {
+        parent.bequeath(split, all, found);
+    }
+}
+
+public void timelineChanged() {
         shared.timeline.update(shared.link.timeline(), () -> machines.values().forEach(PartitionMachine::wake));
     }
 

@@ -55,7 +55,11 @@ final class Recomputation implements Feed.Sink {
             // The rows of a backfill come with the tick after it.
             long asOfS = Math.max(
                     replay.asOfS(), Backfill.timeOfSerialS(replay.scope().backfilledThrough()) + 1);
-            Recomputation recomputation = new Recomputation(source, worker, replay, from, asOfS, result);
+            if (asOfS <= from.timeS()) { // The log split from another only after that.
+result.complete(new WindowTables(replay.grainS()).encode());
+return;
+}
+Recomputation recomputation = new Recomputation(source, worker, replay, from, asOfS, result);
             recomputation.startOnceLogged(source, from);
         } catch (RpcException e) {
             result.completeExceptionally(e);
@@ -77,7 +81,7 @@ final class Recomputation implements Feed.Sink {
 
     /** Before a window opens, its events can only be parked, and a checkpoint holds those. */
     static Checkpoint checkpointBefore(PartitionState state, int partition, long windowStartS) {
-        Checkpoint from = state.checkpointFor(Math.max(0, windowStartS - 1));
+        Checkpoint from = state.checkpointOrStartFor(Math.max(0, windowStartS - 1));
         if (from == null) {
             throw new RpcException(
                     RpcException.Kind.FAILED,

@@ -177,6 +177,11 @@ class ControlPlaneTest {
     }
 
     private final class Host implements ReplicaHost {
+@Override
+public void found(GroupId group, List<String> nodes, Seed seed) {
+throw new UnsupportedOperationException("no log splits here");
+}
+
         @Override
         public void found(GroupId group, List<String> nodes) {
             if (crashWhileFounding) {

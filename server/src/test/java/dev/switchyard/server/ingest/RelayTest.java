@@ -34,7 +34,7 @@ class RelayTest {
 
     @Test
     void aGatewayOfAThousandNodesCallsOneRelayForEachBlock() {
-        Leaders relays = Relay.chosenBy("node-7", 2000, group -> "leader of " + group.value());
+        Leaders relays = Relay.chosenBy("node-7", () -> 2000, group -> "leader of " + group.value());
         assertThat(IntStream.range(0, 2000)
                         .mapToObj(GroupId::partition)
                         .map(relays::leader)

@@ -1,5 +1,8 @@
 package dev.switchyard.simulator.check;
 
+import dev.switchyard.protocol.EventReader;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.partition.Backfill;
@@ -35,7 +38,8 @@ public final class AcceptedEvents {
         long timeS;
         long served;
         int backfills;
-    }
+int logs;
+}
 
     private final Settings settings;
     private final List<Partition> partitions;
@@ -46,8 +50,31 @@ public final class AcceptedEvents {
 
     AcceptedEvents(Settings settings) {
         this.settings = settings;
-        partitions = Stream.generate(Partition::new).limit(settings.logs()).toList();
-    }
+        partitions = new ArrayList<>(Stream.generate(Partition::new).limit(settings.logs()).toList());
+}
+
+/** Call it as control commits a split. */
+void split(LogCount split) {
+while (partitions.size() < split.logs()) {
+Partition born = new Partition();
+born.index = split.firstIndex();
+born.timeS = split.sinceS();
+born.logs = split.logs();
+partitions.add(born);
+}
+}
+
+/** A new log goes on from its parent's count of served seconds. */
+private void bequeath(int number, Advance advance) {
+Partition parent = partitions.get(number);
+for (Epoch epoch : advance.epochs()) {
+LogCount split = epoch.logs();
+if (split != null && split.logs() > parent.logs) {
+parent.logs = split.logs();
+partitions.get(number + split.logs() / 2).served = parent.served;
+}
+}
+}
 
     public void sent(Usage event) {
         sent.computeIfAbsent(event.identity(), identity -> new ArrayList<>()).add(event);
@@ -68,7 +95,10 @@ public final class AcceptedEvents {
             partition.backfills += batch.backfill().events().events().isEmpty() ? 0 : 1;
             accept(number, BlockReader.alone(batch.backfill().events()), true, listener);
             Advance advance = batch.advance();
-            if (advance != null && advance.lastS() > partition.timeS) {
+            if (advance != null) {
+bequeath(number, advance);
+}
+if (advance != null && advance.lastS() > partition.timeS) {
                 partition.timeS = advance.lastS();
                 partition.served++;
                 partition.backfills = 0;
@@ -128,9 +158,20 @@ public final class AcceptedEvents {
         return partitions.get(partition).timeS;
     }
 
-    long served(int partition) {
-        return partitions.get(partition).served;
-    }
+    /** In the log that now takes the event. */
+long served(Usage event) {
+EventReader reader = new EventReader(Usage.encode(List.of(event)));
+reader.next();
+int log = settings.partitioner().log(reader);
+for (int logs = 2 * settings.logs(); logs <= partitions.get(log).logs; logs *= 2) {
+log = settings.partitioner().withLogs(logs).log(reader);
+}
+return served(log);
+}
+
+private long served(int partition) {
+return partitions.get(partition).served;
+}
 
     /** No event will be logged before this time any more. */
     long slowestS() {

@@ -1,5 +1,10 @@
 package dev.switchyard.simulator.node;
 
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.core.control.Births;
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlState;
+import org.jspecify.annotations.Nullable;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Roster;
 import dev.switchyard.core.ledger.LedgerReads;
@@ -33,29 +38,60 @@ public final class Cluster {
     /** The ledger's own group, and its shards. */
     public final Map<GroupId, List<LedgerReplica>> ledgers = new TreeMap<>();
 
-    public final List<List<PartitionReplica>> partitions;
+    public final List<List<PartitionReplica>> partitions = new ArrayList<>();
     public final List<ModelLog<?>> logs = new ArrayList<>();
 
-    /** The observer sees each entry of each group as it is committed. */
+    private final BiConsumer<GroupId, Bytes> observer;
+private final ControlState decided;
+
+/** The observer sees each entry of each group as it is committed. */
     public Cluster(World world, Charter charter, BiConsumer<GroupId, Bytes> observer) {
         this.world = world;
         this.charter = charter;
+this.observer = observer;
+decided = ControlState.founding(charter);
         nodes = charter.founders().stream()
                 .map(member -> new Node(this, member))
                 .toList();
         Roster roster = Roster.founding(charter);
-        control = found(GroupId.CONTROL, roster, observer, ControlReplica::new);
+        control = found(GroupId.CONTROL, roster, 0, ControlReplica::new);
         Stream.concat(Stream.of(GroupId.LEDGER), charter.settings().shardGroups().stream())
-                .forEach(group -> ledgers.put(group, found(group, roster, observer, LedgerReplica::new)));
-        partitions = IntStream.range(0, charter.settings().logs())
-                .mapToObj(partition -> found(GroupId.partition(partition), roster, observer, PartitionReplica::new))
-                .toList();
+                .forEach(group -> ledgers.put(group, found(group, roster, 0, LedgerReplica::new)));
+        addLogs(charter.settings().logs(), roster, 0);
         nodes.forEach(node -> node.machine.start(true));
     }
 
-    private <S, R extends Replica<S>> List<R> found(
-            GroupId group, Roster roster, BiConsumer<GroupId, Bytes> observer, BiFunction<Node, ModelLog<S>, R> host) {
-        ModelLog<S> log = new ModelLog<>(group, world, entry -> observer.accept(group, entry));
+    private void addLogs(int count, Roster roster, long firstIndex) {
+while (partitions.size() < count) {
+partitions.add(found(GroupId.partition(partitions.size()), roster, firstIndex, PartitionReplica::new));
+}
+}
+
+/** The logs of a split are there from the moment that it is committed, with replicas that have yet to be founded. */
+private void committed(GroupId group, Bytes entry) {
+observer.accept(group, entry);
+if (group.equals(GroupId.CONTROL)) {
+decided.apply(Change.read(new Decoder(entry)));
+Births births = decided.roster().births();
+if (births != null) {
+addLogs(births.count().logs(), decided.roster(), births.count().firstIndex() + 1);
+}
+}
+}
+
+/** Null unless the logs have just split. */
+public @Nullable Births births() {
+return decided.roster().births();
+}
+
+/** Has control double the logs, as it would once enough nodes have joined. */
+public void split() {
+control.forEach(ControlReplica::split);
+}
+
+private <S, R extends Replica<S>> List<R> found(
+            GroupId group, Roster roster, long firstIndex, BiFunction<Node, ModelLog<S>, R> host) {
+        ModelLog<S> log = new ModelLog<>(group, world, firstIndex, entry -> committed(group, entry));
         logs.add(log);
         List<String> names = roster.nodesOf(group);
         List<R> replicas = new ArrayList<>();

@@ -1,5 +1,7 @@
 package dev.switchyard.simulator.node;
 
+import dev.switchyard.protocol.Settings;
+import java.util.Map;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ClockNews;
@@ -28,6 +30,7 @@ public final class ControlReplica extends Replica<Bytes> {
     private ControlState state;
     private ClusterClock clock = new ClusterClock();
     private @Nullable ControlLeader leader;
+private @Nullable Log appending;
 
     ControlReplica(Node node, ModelLog<Bytes> log) {
         super(node.machine, log);
@@ -68,6 +71,7 @@ public final class ControlReplica extends Replica<Bytes> {
 
     @Override
     protected void lead(Log appender) {
+appending = appender;
         ControlLeader term = new ControlLeader(cluster.charter, state, clock, withSlowSteps(appender), world.nowMs());
         leader = term;
         poll(term);
@@ -97,7 +101,15 @@ public final class ControlReplica extends Replica<Bytes> {
         leader = null;
     }
 
-    private void poll(ControlLeader term) {
+    void split() {
+Settings settings = cluster.charter.settings();
+boolean possible = state.roster().births() == null && 2 * state.timeline().routing().logs(settings) <= settings.partitions();
+if (leader != null && appending != null && isLeading() && possible && state.timeline().timeS() > 0) {
+appending.append(new Change.Split(state.roster().revision(), Map.of()).encode(), () -> {});
+}
+}
+
+private void poll(ControlLeader term) {
         if (term.equals(leader)) {
             machine.after(term.poll(world.nowMs()) - world.nowMs(), () -> poll(term));
         }

@@ -1,5 +1,10 @@
 package dev.switchyard.simulator.node;
 
+import java.util.Objects;
+import dev.switchyard.core.partition.Inheritance;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.LogCount;
+import dev.switchyard.core.control.Births;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
@@ -41,6 +46,8 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private long timerAtMs = Long.MAX_VALUE;
     private @Nullable LaneHost lanes;
     private CommitLine.@Nullable Subscriber subscriber;
+/** The first snapshot that it was given, if its log split from another. */
+private @Nullable Snapshot seed;
 
     PartitionReplica(Node node, ModelLog<Snapshot> log) {
         super(node.machine, log);
@@ -67,7 +74,24 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         state = stateFrom(from);
     }
 
-    /** Replicas keep none, some or all of their parked events, and workers must reach the same commits from each. */
+    /** Founds it from its parent on this node. Once the split is over, it copies a peer's snapshot as an empty disk does. */
+void inherit() {
+Births births = node.cluster.births();
+seed = births != null && births.includes(log.group) ? fromParent(births.count()) : node.cluster.partitions.get(partition).stream()
+        .map(peer -> peer.seed).filter(Objects::nonNull).findFirst().orElse(null);
+if (seed != null) {
+found(seed);
+}
+}
+
+private @Nullable Snapshot fromParent(LogCount split) {
+PartitionReplica parent = node.cluster.partitions.get(split.parentOf(partition)).stream().filter(each -> each.node.equals(node)).findAny().orElseThrow();
+Routing all = node.timeline().routing();
+Inheritance left = all.logs(settings) == split.logs() ? parent.state.inheritance(split, all) : null;
+return left == null ? seed : new Snapshot(left.start().encode(), parent.identities.through(left.identitiesThrough()));
+}
+
+/** Replicas keep none, some or all of their parked events, and workers must reach the same commits from each. */
     private PartitionState stateFrom(Checkpoint from) {
         long keptBytes = List.of(0L, 1_000L, Long.MAX_VALUE).get(world.random.nextInt(3));
         return new PartitionState(settings, key, identities, from, List.of(), ParkingRoom.keeping(keptBytes));

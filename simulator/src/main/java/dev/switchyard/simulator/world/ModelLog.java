@@ -97,11 +97,13 @@ public final class ModelLog<S> {
     private final Consumer<Bytes> observer;
     private final List<Replica<S>> replicas = new ArrayList<>();
     private final List<Bytes> committed = new ArrayList<>();
-    private @Nullable Reign reign;
+    private final long firstIndex;
+private @Nullable Reign reign;
     private long term;
 
     /** The observer sees each entry at the moment that it is committed. */
-    public ModelLog(GroupId group, World world, Consumer<Bytes> observer) {
+    public ModelLog(GroupId group, World world, long firstIndex, Consumer<Bytes> observer) {
+this.firstIndex = firstIndex;
         this.group = group;
         this.world = world;
         this.observer = observer;
@@ -117,14 +119,18 @@ public final class ModelLog<S> {
     }
 
     public long lastIndex() {
-        return committed.size() - 1L;
+        return firstIndex + committed.size() - 1;
     }
 
     public Bytes get(long index) {
-        return committed.get((int) index);
+        return committed.get((int) (index - firstIndex));
     }
 
-    long term() {
+    long firstIndex() {
+return firstIndex;
+}
+
+long term() {
         return term;
     }
 
@@ -175,7 +181,7 @@ public final class ModelLog<S> {
 
     private List<Replica<S>> wellReplicas() {
         List<Replica<S>> well = new ArrayList<>(replicas);
-        well.removeIf(replica -> !replica.machine.isWell());
+        well.removeIf(replica -> !replica.machine.isWell() || !replica.isFounded());
         return well;
     }
 }

@@ -66,7 +66,17 @@ public abstract class Replica<S> {
         snapshot = new Snapshot<>(index, state);
     }
 
-    public final long trimmedIndex() {
+    /** False in a log that begins with a snapshot, while this replica has none. */
+public final boolean isFounded() {
+return applied >= log.firstIndex() - 1;
+}
+
+/** Gives such a replica its first snapshot. */
+protected final void found(S state) {
+load(new Snapshot<>(log.firstIndex() - 1, state), false);
+}
+
+public final long trimmedIndex() {
         return snapshot == null ? -1 : snapshot.index;
     }
 
@@ -115,14 +125,14 @@ public abstract class Replica<S> {
     }
 
     final void catchUp() {
-        if (applying || applied == log.lastIndex() || !machine.isWell()) {
+        if (applying || applied == log.lastIndex() || !machine.isWell() || (!isFounded() && log.leader() == null)) {
             return;
         }
         applying = true;
         long known = log.lastIndex();
         machine.after(world.hopMs() + machine.applyDelayMs, () -> {
             installIfBehind();
-            while (applied < known) {
+while (isFounded() && applied < known) {
                 applied++;
                 apply(applied, log.get(applied));
             }
