@@ -25,6 +25,7 @@ written before any code.
 | | [Replica placement](replica-placement.md) | How are replicas moved without a stored plan? |
 | Ramps | [Bucket choice](bucket-choice.md) | Which buckets make 1% of the events? |
 | | [Ramp guard](ramp-guard.md) | When is a candidate bad, and its machine not to blame? |
+| | [Guarded sealing](guarded-sealing.md) | How does a bad version never reach an invoice, and what does that cost? |
 | | [Lanes and cursors](lanes-and-cursors.md) | How does a shadow or a standby never hold a window up? |
 | Events | [CloudEvents decoder](cloudevents-decoder.md) | Jackson, or a scanner of our own? |
 | | [Misread input](misread-input.md) | Where is an amount looked for, and where are a client's bytes judged? |

@@ -17,7 +17,7 @@ to throw. During a guarded ramp the base is both an owner and a shadow, of the b
 These were weighed by reasoning about failures; only lanes were built.
 
 Both sides of a comparison are cut at the window's close, so they have the same `as_of` without the shadow keeping any
-amendments. The price is that late events are not compared. A comparison that is not done 30 s or one window after the
+amendments. The price is that late events are not compared on trial; [a guard](guarded-sealing.md) compares them. A comparison that is not done 30 s or one window after the
 close is dropped, and the shadow's cursors skip ahead, so a dead shadow holds no log either. It is reported against the
 shadow only if the owners had finished; otherwise the delay may be a dead machine's.
 

@@ -1,6 +1,6 @@
 # The ramp's guard
 
-**Problem.** Ownership never changes, so what a bad version computes is sealed into invoices. The guard must stop one with
+**Problem.** Ownership never changes, so what a bad version computed was sealed into invoices, until [guarded sealing](guarded-sealing.md). The guard must stop one with
 no operator. It must also leave a good one alone while machines fail, or operators will stop using it.
 
 **Totals.** Before the first step the candidate shadows every bucket. After it, the base shadows the moved buckets, so the
@@ -8,7 +8,7 @@ same comparison goes on. That doubles the job's work for those buckets, and `--a
 
 Windows with no rows compare equal and prove nothing. Counting them would pass a wrong version on a cluster with sparse
 traffic, and ignoring them would hold a ramp on an idle one for ever. The shadow phase takes three windows with rows or six
-in all, and the trail records how many rows that was.
+in all, and the trail records how many rows that was. Six empty ones once let a thousandfold version through, so one of the six must now have rows.
 
 **Slowness.** Three rules were weighed, and only the last was built.
 

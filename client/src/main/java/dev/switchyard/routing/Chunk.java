@@ -1,14 +1,14 @@
 package dev.switchyard.routing;
 
-import dev.switchyard.protocol.Partitioner;
-import java.util.TreeMap;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Events of one log, gathered from any number of deliveries, that are sent and answered together. */
 final class Chunk {
@@ -106,26 +106,27 @@ final class Chunk {
     }
 
     /** Its events in chunks by log, each as old and as much in doubt as this one. */
-Map<Integer, Chunk> sortBy(Partitioner partitioner) {
-    Map<Integer, Chunk> parts = new TreeMap<>();
-    EventReader reader = new EventReader(bytes());
-    for (Piece piece : pieces) {
-        for (int slot = piece.slot; slot < piece.slot + piece.count; slot++) {
-            reader.next();
-            Chunk part = parts.computeIfAbsent(partitioner.log(reader), log -> new Chunk(sequence, createdMs, new byte[0]));
-            part.inDoubt = inDoubt;
-            part.take(piece.delivery, slot, reader);
+    Map<Integer, Chunk> sortBy(Partitioner partitioner) {
+        Map<Integer, Chunk> parts = new TreeMap<>();
+        EventReader reader = new EventReader(bytes());
+        for (Piece piece : pieces) {
+            for (int slot = piece.slot; slot < piece.slot + piece.count; slot++) {
+                reader.next();
+                Chunk part = parts.computeIfAbsent(
+                        partitioner.log(reader), log -> new Chunk(sequence, createdMs, new byte[0]));
+                part.inDoubt = inDoubt;
+                part.take(piece.delivery, slot, reader);
+            }
         }
+        return parts;
     }
-    return parts;
-}
 
-private void take(Delivery delivery, int slot, EventReader event) {
-    int at = append(delivery, slot, 1, event.length());
-    System.arraycopy(event.array(), event.offset(), array, at, event.length());
-}
+    private void take(Delivery delivery, int slot, EventReader event) {
+        int at = append(delivery, slot, 1, event.length());
+        System.arraycopy(event.array(), event.offset(), array, at, event.length());
+    }
 
-void giveUp(Setback setback) {
+    void giveUp(Setback setback) {
         for (Piece piece : pieces) {
             piece.delivery.explain(setback);
             settle(piece.delivery, piece.slot, piece.count);

@@ -19,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,6 @@ public final class EventRouter implements AutoCloseable {
     private static final long MIN_GAP_MICROS = Long.getLong("switchyard.gap", 7_500);
     private static final long MAX_GAP_MICROS = 100_000;
 
-    
     private final Leaders leaders;
     private final Carrier carrier;
     private final RoutingPolicy policy;
@@ -46,9 +44,9 @@ public final class EventRouter implements AutoCloseable {
     private final AtomicLong heldBytes = new AtomicLong();
     private final Runnable round = TaskLoop.guarded(this::round);
     /** Has no log that lacks a queue. */
-private volatile Partitioner partitioner;
+    private volatile Partitioner partitioner;
 
-private BooleanSupplier senderWaits = () -> false;
+    private BooleanSupplier senderWaits = () -> false;
     private boolean running;
     private boolean closed;
 
@@ -65,17 +63,17 @@ private BooleanSupplier senderWaits = () -> false;
         this.policy = policy;
         this.loop = loop;
         growTo(partitioner.logs());
-}
+    }
 
-/** Takes note of a split. Events that wait for a log that has lost them are sorted again once it says so. */
-public synchronized void growTo(int logs) {
-    while (queues.size() < Math.min(logs, partitioner.partitions())) {
-        queues.add(new LogQueue(queues.size(), policy, heldBytes));
+    /** Takes note of a split. Events that wait for a log that has lost them are sorted again once it says so. */
+    public synchronized void growTo(int logs) {
+        while (queues.size() < Math.min(logs, partitioner.partitions())) {
+            queues.add(new LogQueue(queues.size(), policy, heldBytes));
+        }
+        if (queues.size() > partitioner.logs()) {
+            partitioner = partitioner.withLogs(queues.size());
+        }
     }
-    if (queues.size() > partitioner.logs()) {
-        partitioner = partitioner.withLogs(queues.size());
-    }
-}
 
     /**
      * Copies the events and returns without waiting. The future always completes normally, mostly on the router's loop and
@@ -90,7 +88,7 @@ public synchronized void growTo(int logs) {
             delivery.refuse(Setback.OVERLOADED);
         } else {
             Partitioner known = partitioner;
-enqueue(new Split(run, delivery, known, known.logs()));
+            enqueue(new Split(run, delivery, known, known.logs()));
         }
         return delivery.done;
     }
@@ -213,11 +211,14 @@ enqueue(new Split(run, delivery, known, known.logs()));
 
     private synchronized void land(Flight flight, Verdicts verdicts, @Nullable Throwable failure) {
         if (failure == null && verdicts.outcome() == Verdicts.Outcome.SPLIT) {
-growTo(verdicts.logs());
-if (flight.queue.withdraw(flight)) {
-flight.chunk.sortBy(partitioner).forEach((log, part) -> queues.get(log).adopt(part));
-}
-} else if (failure == null) { flight.queue.answered(flight, verdicts, Loops.nowMs());
+            growTo(verdicts.logs());
+            if (flight.queue.withdraw(flight)) {
+                flight.chunk
+                        .sortBy(partitioner)
+                        .forEach((log, part) -> queues.get(log).adopt(part));
+            }
+        } else if (failure == null) {
+            flight.queue.answered(flight, verdicts, Loops.nowMs());
         } else {
             flight.queue.failed(flight, Setback.of(Failures.of(failure)), Loops.nowMs());
         }

@@ -20,14 +20,15 @@ public record Layout(Partitioner partitioner, List<Claim> placement) {
                 .putVarint(partitioner.partitions())
                 .putVarint(partitioner.logs())
                 .putVarint(partitioner.spread())
-.putVarint(partitioner.stride())
+                .putVarint(partitioner.stride())
                 .putRaw(Claim.encode(placement))
                 .bytes();
     }
 
     public static Layout decode(Bytes message) {
         Decoder in = IngestProtocol.open(message);
-        return new Layout(new Partitioner(in.getInt(), in.getInt(), in.getInt(), in.getInt()), Claim.decode(in.getRest()));
+        return new Layout(
+                new Partitioner(in.getInt(), in.getInt(), in.getInt(), in.getInt()), Claim.decode(in.getRest()));
     }
 
     public static CompletableFuture<Layout> fetch(Rpc rpc, String address, Duration timeout) {

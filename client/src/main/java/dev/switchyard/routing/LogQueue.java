@@ -130,19 +130,19 @@ final class LogQueue {
     }
 
     /** Lets go of a chunk that its log did not look at, having split. Returns false if the attempt was given up. */
-boolean withdraw(Flight flight) {
-    boolean flying = land(flight);
-    intake.hold(flying ? -flight.chunk.size() : 0);
-    return flying;
-}
+    boolean withdraw(Flight flight) {
+        boolean flying = land(flight);
+        intake.hold(flying ? -flight.chunk.size() : 0);
+        return flying;
+    }
 
-/** Takes a part of such a chunk. */
-void adopt(Chunk part) {
-    intake.hold(part.size());
-    again.add(part);
-}
+    /** Takes a part of such a chunk. */
+    void adopt(Chunk part) {
+        intake.hold(part.size());
+        again.add(part);
+    }
 
-void giveUpOnAll(Setback setback) {
+    void giveUpOnAll(Setback setback) {
         recall(flight -> true);
         resting.forEach(rest -> again.add(rest.chunk));
         resting.clear();

@@ -16,23 +16,28 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
     public Partitioner {
-        if (spread < 1 || stride < 1 || stride > logs || spread > logs || logs > partitions || partitions > Settings.MAX_PARTITIONS) {
+        if (spread < 1
+                || stride < 1
+                || stride > logs
+                || spread > logs
+                || logs > partitions
+                || partitions > Settings.MAX_PARTITIONS) {
             throw new MalformedException(
                     partitions + " partitions in " + logs + " logs cannot have a spread of " + spread);
         }
     }
 
     /** As at a cluster's founding. Neighbouring logs share nodes, so a tenant's ways are spaced over the whole range. */
-public Partitioner(int partitions, int logs, int spread) {
-    this(partitions, logs, spread, logs / Math.max(1, spread));
-}
+    public Partitioner(int partitions, int logs, int spread) {
+        this(partitions, logs, spread, logs / Math.max(1, spread));
+    }
 
-/** After splits. An event stays in its log, or goes to one that has split from it. */
-public Partitioner withLogs(int count) {
-    return new Partitioner(partitions, count, spread, stride);
-}
+    /** After splits. An event stays in its log, or goes to one that has split from it. */
+    public Partitioner withLogs(int count) {
+        return new Partitioner(partitions, count, spread, stride);
+    }
 
-public static int bucket(byte[] array, int tenantOffset, int tenantLength) {
+    public static int bucket(byte[] array, int tenantOffset, int tenantLength) {
         return (int) HASH.hashBytesToLong(array, tenantOffset, tenantLength) & (BUCKETS - 1);
     }
 

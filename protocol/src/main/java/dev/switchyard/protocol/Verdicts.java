@@ -23,9 +23,9 @@ public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Intege
         IN_DOUBT,
         /** Not looked at: the bytes are not a run of events, or there are too many. */
         MALFORMED,
-/** Not looked at: the log has split, and some of the events belong in another. See {@link Verdicts#logs}. */
-SPLIT
-}
+        /** Not looked at: the log has split, and some of the events belong in another. See {@link Verdicts#logs}. */
+        SPLIT
+    }
 
     public Verdicts(Outcome outcome, long loggedAtS, byte[] codes) {
         this(outcome, loggedAtS, codes, Map.of());
@@ -36,15 +36,15 @@ SPLIT
     }
 
     public static Verdicts split(int logs) {
-    return new Verdicts(Outcome.SPLIT, logs, new byte[0]);
-}
+        return new Verdicts(Outcome.SPLIT, logs, new byte[0]);
+    }
 
-/** If the outcome is {@code SPLIT}: how many logs there are now. It travels in the place of the log time. */
-public int logs() {
-    return Math.toIntExact(loggedAtS);
-}
+    /** If the outcome is {@code SPLIT}: how many logs there are now. It travels in the place of the log time. */
+    public int logs() {
+        return Math.toIntExact(loggedAtS);
+    }
 
-public boolean mayHaveCounted(int event) {
+    public boolean mayHaveCounted(int event) {
         return outcome == Outcome.JUDGED && codes[event] == Verdict.MAY_HAVE_COUNTED;
     }
 

@@ -16,7 +16,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  */
 record Manifest(Position last, byte[] configuration, List<Part> files) {
     record Part(String name, long size, long crc32c) {
-private static final long UNREAD = -1;
+        private static final long UNREAD = -1;
 
         Part {
             if (name.isEmpty() || name.contains("/") || name.equals("..") || name.equals(".")) {
@@ -25,15 +25,15 @@ private static final long UNREAD = -1;
         }
 
         /** For a file with checksums of its own. Only its size is checked here. */
-static Part unread(Path file) throws IOException {
-return new Part(file.getFileName().toString(), Files.size(file), UNREAD);
-}
+        static Part unread(Path file) throws IOException {
+            return new Part(file.getFileName().toString(), Files.size(file), UNREAD);
+        }
 
-boolean matches(long otherSize, long otherCrc32c) {
-return size == otherSize && (crc32c == UNREAD || crc32c == otherCrc32c);
-}
+        boolean matches(long otherSize, long otherCrc32c) {
+            return size == otherSize && (crc32c == UNREAD || crc32c == otherCrc32c);
+        }
 
-static Part of(Path file) throws IOException {
+        static Part of(Path file) throws IOException {
             CRC32C crc = new CRC32C();
             byte[] buffer = new byte[256 * 1024];
             long size = 0;

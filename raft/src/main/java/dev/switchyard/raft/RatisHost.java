@@ -174,22 +174,23 @@ public final class RatisHost implements ReplicaHost {
             throw new IllegalArgumentException(context.node() + " is not among the founders " + nodes);
         }
         rebuild(group, new ReplicaId(context.node(), 0), ReplicaId.founders(nodes));
-}
+    }
 
-@Override
-public synchronized void found(GroupId group, List<String> nodes, Seed seed) {
-    var identity = new ReplicaFolder.Identity(new ReplicaId(context.node(), 0), ReplicaId.founders(nodes));
-    if (replicas.containsKey(group) || isBuried(group, identity.id())) {
-        return;
+    @Override
+    public synchronized void found(GroupId group, List<String> nodes, Seed seed) {
+        var identity = new ReplicaFolder.Identity(new ReplicaId(context.node(), 0), ReplicaId.founders(nodes));
+        if (replicas.containsKey(group) || isBuried(group, identity.id())) {
+            return;
+        }
+        ReplicaFolder folder = folderOf(group);
+        RatisReplica replica =
+                create(group, identity, () -> new Snapshots(folder.snapshots()).plant(seed, identity.members()));
+        if (seed.newcomer()) {
+            replica.gate().openForNewcomer();
+        }
+        LOG.info("Founded {} from a snapshot{}", group, seed.newcomer() ? "" : ", behind the gate");
+        openLater(replica);
     }
-    ReplicaFolder folder = folderOf(group);
-    RatisReplica replica = create(group, identity, () -> new Snapshots(folder.snapshots()).plant(seed, identity.members()));
-    if (seed.newcomer()) {
-        replica.gate().openForNewcomer();
-    }
-    LOG.info("Founded {} from a snapshot{}", group, seed.newcomer() ? "" : ", behind the gate");
-    openLater(replica);
-}
 
     @Override
     public void rejoin(GroupId group, List<String> nodes) {
@@ -242,10 +243,10 @@ public synchronized void found(GroupId group, List<String> nodes, Seed seed) {
     }
 
     private RatisReplica create(GroupId group, ReplicaFolder.Identity identity) {
-return create(group, identity, () -> {});
-}
+        return create(group, identity, () -> {});
+    }
 
-private RatisReplica create(GroupId group, ReplicaFolder.Identity identity, RatisReplica.Step fill) {
+    private RatisReplica create(GroupId group, ReplicaFolder.Identity identity, RatisReplica.Step fill) {
         if (!started || closed) {
             throw new IllegalStateException("the replica host is not running");
         }

@@ -27,9 +27,9 @@ record ReplicaFolder(Path path, GroupId group) {
 
     /** Starts a replica. The identity comes last, so that a crash leaves either a whole replica or none. */
     void create(Identity identity, RatisReplica.Step fill) throws IOException {
-Disk.createFolder(path);
-deleteData();
-fill.run();
+        Disk.createFolder(path);
+        deleteData();
+        fill.run();
         Disk.writeRecord(path.resolve("identity"), identity);
     }
 

@@ -1,9 +1,9 @@
 package dev.switchyard.raft;
 
-import java.util.function.Predicate;
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** All the replicas on one node. It opens those on its disk when it starts, and those that leaders move here. */
 public interface ReplicaHost extends AutoCloseable {
@@ -17,17 +17,17 @@ public interface ReplicaHost extends AutoCloseable {
     void found(GroupId group, List<String> nodes);
 
     /**
- * The first snapshot of a group that does not begin empty. All its founders must give equivalent ones, at one index.
- *
- * @param checksItself the files that carry checksums of their own, and so are not read now
- * @param newcomer whether this node is sure never to have had a replica of the group; if not, it waits at the gate
- */
-record Seed(long index, Replica.SnapshotWriter writer, Predicate<String> checksItself, boolean newcomer) {}
+     * The first snapshot of a group that does not begin empty. All its founders must give equivalent ones, at one index.
+     *
+     * @param checksItself the files that carry checksums of their own, and so are not read now
+     * @param newcomer whether this node is sure never to have had a replica of the group; if not, it waits at the gate
+     */
+    record Seed(long index, Replica.SnapshotWriter writer, Predicate<String> checksItself, boolean newcomer) {}
 
-/** Creates a founding replica from a snapshot, unless this node has one. It blocks. */
-void found(GroupId group, List<String> nodes, Seed seed);
+    /** Creates a founding replica from a snapshot, unless this node has one. It blocks. */
+    void found(GroupId group, List<String> nodes, Seed seed);
 
-/**
+    /**
      * Says that this node should hold a replica that its disk may lack. The host asks those nodes, in the background,
      * and rebuilds the replica behind the gate if the group's configuration names this node. Safe to repeat.
      */

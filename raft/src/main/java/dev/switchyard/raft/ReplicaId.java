@@ -32,10 +32,10 @@ record ReplicaId(String node, long since) {
     }
 
     static List<ReplicaId> founders(List<String> nodes) {
-return nodes.stream().map(node -> new ReplicaId(node, 0)).toList();
-}
+        return nodes.stream().map(node -> new ReplicaId(node, 0)).toList();
+    }
 
-static List<String> nodesOf(List<ReplicaId> ids) {
+    static List<String> nodesOf(List<ReplicaId> ids) {
         return ids.stream().map(ReplicaId::node).distinct().toList();
     }
 

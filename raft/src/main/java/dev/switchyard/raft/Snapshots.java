@@ -1,6 +1,5 @@
 package dev.switchyard.raft;
 
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,23 +155,30 @@ final class Snapshots {
     }
 
     /** Makes the first snapshot of a group that is founded with one. */
-void plant(ReplicaHost.Seed seed, List<ReplicaId> members) throws IOException {
-    Disk.createFolder(folder);
-    Path draft = newDraft();
-    seed.writer().writeTo(filesIn(draft));
-    List<Manifest.Part> parts = new ArrayList<>();
-    for (Path file : Disk.list(filesIn(draft))) {
-        Disk.sync(file);
-        parts.add(seed.checksItself().test(file.getFileName().toString()) ? Manifest.Part.unread(file) : Manifest.Part.of(file));
+    void plant(ReplicaHost.Seed seed, List<ReplicaId> members) throws IOException {
+        Disk.createFolder(folder);
+        Path draft = newDraft();
+        seed.writer().writeTo(filesIn(draft));
+        List<Manifest.Part> parts = new ArrayList<>();
+        for (Path file : Disk.list(filesIn(draft))) {
+            Disk.sync(file);
+            parts.add(
+                    seed.checksItself().test(file.getFileName().toString())
+                            ? Manifest.Part.unread(file)
+                            : Manifest.Part.of(file));
+        }
+        Position last = new Position(1, seed.index());
+        RaftConfigurationProto.Builder peers = RaftConfigurationProto.newBuilder();
+        members.forEach(member -> peers.addPeers(member.toPeer().getRaftPeerProto()));
+        LogEntryProto configuration = LogEntryProto.newBuilder()
+                .setTerm(last.term())
+                .setIndex(last.index())
+                .setConfigurationEntry(peers)
+                .build();
+        publish(draft, new Manifest(last, configuration.toByteArray(), parts), false);
     }
-    Position last = new Position(1, seed.index());
-    RaftConfigurationProto.Builder peers = RaftConfigurationProto.newBuilder();
-    members.forEach(member -> peers.addPeers(member.toPeer().getRaftPeerProto()));
-    LogEntryProto configuration = LogEntryProto.newBuilder().setTerm(last.term()).setIndex(last.index()).setConfigurationEntry(peers).build();
-    publish(draft, new Manifest(last, configuration.toByteArray(), parts), false);
-}
 
-/** Checksums and syncs a draft's files, except those that the latest snapshot links to as well. */
+    /** Checksums and syncs a draft's files, except those that the latest snapshot links to as well. */
     Manifest describe(Path draft, Position last, LogEntryProto configuration) throws IOException {
         Manifest before = latest;
         Map<String, Manifest.Part> known = new HashMap<>();

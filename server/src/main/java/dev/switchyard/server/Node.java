@@ -203,7 +203,7 @@ public final class Node implements AutoCloseable {
         host.start();
         // Until it knows the tokens, it would turn good clients away for good.
         control.start(host).join();
-control.foundNewLogs(partitions::seed);
+        control.foundNewLogs(partitions::seed);
         heard.set(true);
         workers.start(control, () -> !Heartbeat.onlyCatchesUp(config.self().name(), statuses.get()), sender::refresh);
         keep(new FinalityProbe(ledger, settings, metrics, wall));

@@ -73,11 +73,11 @@ final class Client {
     void send(List<Usage> events, boolean backfill, BiConsumer<Usage, Verdict> judged) {
         unanswered += events.size();
         events.forEach(referee.events::sent);
-route(events, backfill, judged);
-}
+        route(events, backfill, judged);
+    }
 
-private void route(List<Usage> events, boolean backfill, BiConsumer<Usage, Verdict> judged) {
-events.stream()
+    private void route(List<Usage> events, boolean backfill, BiConsumer<Usage, Verdict> judged) {
+        events.stream()
                 .collect(Collectors.groupingBy(this::partitionOf, TreeMap::new, Collectors.toList()))
                 .forEach((partition, run) -> submit(partition, run, backfill, judged));
     }
@@ -85,11 +85,11 @@ events.stream()
     private void submit(int partition, List<Usage> run, boolean backfill, BiConsumer<Usage, Verdict> judged) {
         Consumer<Verdicts> answered = verdicts -> {
             if (verdicts.outcome() == Verdicts.Outcome.SPLIT) {
-partitioner = partitioner.withLogs(Math.max(partitioner.logs(), verdicts.logs()));
-route(run, backfill, judged);
-return;
-}
-List<Usage> again = new ArrayList<>();
+                partitioner = partitioner.withLogs(Math.max(partitioner.logs(), verdicts.logs()));
+                route(run, backfill, judged);
+                return;
+            }
+            List<Usage> again = new ArrayList<>();
             for (int i = 0; i < run.size(); i++) {
                 if (verdicts.get(i) == Verdict.UNKNOWN) {
                     again.add(run.get(i));

@@ -62,16 +62,17 @@ final class Simulation {
                 shards,
                 shards * perShard);
         settings = world.chance(0.4) ? withRoomToSplit(settings) : settings;
-Map<Long, Long> windowsKeptS = world.chance(0.2) ? Map.of(settings.smallestS(), 10L) : Map.of();
+        Map<Long, Long> windowsKeptS = world.chance(0.2) ? Map.of(settings.smallestS(), 10L) : Map.of();
         Retention retention = new Retention(world.oneOf(List.of(0, 0, 10, 600)), windowsKeptS);
         return new Simulation(world, settings, retention, world.between(3, 5));
     }
 
     private static Settings withRoomToSplit(Settings settings) {
-return settings.withPartitions(settings.logs() * 4 + settings.ledgerShards()).withLedgerShards(settings.ledgerShards());
-}
+        return settings.withPartitions(settings.logs() * 4 + settings.ledgerShards())
+                .withLedgerShards(settings.ledgerShards());
+    }
 
-/** Runs traffic, commands and faults for that long, and then demands a full recovery. Throws if a promise breaks. */
+    /** Runs traffic, commands and faults for that long, and then demands a full recovery. Throws if a promise breaks. */
     void run(long troubleMs) {
         AtomicBoolean troubled = new AtomicBoolean(true);
         Faults faults = new Faults(this);
@@ -79,9 +80,9 @@ return settings.withPartitions(settings.logs() * 4 + settings.ledgerShards()).wi
         new Traffic(world, settings, client).start(troubled::get);
         new Operator(world, settings, client, referee.decisions).start(troubled::get);
         if (settings.partitions() > settings.logs()) {
-client.machine.every(world.between(5_000, 25_000), troubled::get, cluster::split);
-}
-world.runFor(troubleMs);
+            client.machine.every(world.between(5_000, 25_000), troubled::get, cluster::split);
+        }
+        world.runFor(troubleMs);
         troubled.set(false);
         faults.heal();
         new Recovery(this).demand();

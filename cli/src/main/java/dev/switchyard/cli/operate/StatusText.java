@@ -33,7 +33,12 @@ final class StatusText {
                                 Durations.format(settings.latenessS()),
                                 Durations.format(settings.graceS()),
                                 Text.count(settings.partitions(), "partition") + " in "
-                                        + Text.count(status.groups().stream().filter(group -> group.group().isPartition()).count(), "log")
+                                        + Text.count(
+                                                status.groups().stream()
+                                                        .filter(group ->
+                                                                group.group().isPartition())
+                                                        .count(),
+                                                "log")
                                         + (settings.ledgerShards() == 1
                                                 ? ""
                                                 : ", " + settings.ledgerShards() + " ledger shards"))

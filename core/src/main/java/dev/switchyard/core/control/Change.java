@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Change.Loaded.class, name = "loaded"),
     @JsonSubTypes.Type(value = Change.Joined.class, name = "joined"),
     @JsonSubTypes.Type(value = Change.Moves.class, name = "moves"),
-@JsonSubTypes.Type(value = Change.Split.class, name = "split"),
-@JsonSubTypes.Type(value = Change.Born.class, name = "born"),
+    @JsonSubTypes.Type(value = Change.Split.class, name = "split"),
+    @JsonSubTypes.Type(value = Change.Born.class, name = "born"),
     @JsonSubTypes.Type(value = Change.JarChunk.class, name = "jar_chunk")
 })
 public sealed interface Change {
@@ -88,12 +88,12 @@ public sealed interface Change {
             implements Change {}
 
     /** Doubles the logs. See {@link Births}. */
-record Split(long rosterRevision, Map<String, Long> processes) implements Change {}
+    record Split(long rosterRevision, Map<String, Long> processes) implements Change {}
 
-/** The logs of the last split are founded, and may move. */
-record Born(long rosterRevision) implements Change {}
+    /** The logs of the last split are founded, and may move. */
+    record Born(long rosterRevision) implements Change {}
 
-/** The chunk's bytes follow in the entry. They are the host's to store. */
+    /** The chunk's bytes follow in the entry. They are the host's to store. */
     record JarChunk(String sha256, int index, int count) implements Change {}
 
     default Bytes encode() {

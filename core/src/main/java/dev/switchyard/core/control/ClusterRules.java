@@ -1,7 +1,7 @@
 package dev.switchyard.core.control;
 
-import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.control.Roster.Seat;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Durations;
 import java.util.List;
 import java.util.Map;
@@ -73,13 +73,14 @@ final class ClusterRules {
     }
 
     void split(Change.Split split) {
-state.timeline = state.timeline.withSplit(state.settings);
-Epoch epoch = state.timeline.routing().newest();
-state.roster = state.roster.withBirths(new Births(Objects.requireNonNull(epoch.logs()), split.processes()));
-state.note(actor, "log_split", epoch.logCount(state.settings) + " logs now carry the partitions", epoch.number());
-}
+        state.timeline = state.timeline.withSplit(state.settings);
+        Epoch epoch = state.timeline.routing().newest();
+        state.roster = state.roster.withBirths(new Births(Objects.requireNonNull(epoch.logs()), split.processes()));
+        state.note(
+                actor, "log_split", epoch.logCount(state.settings) + " logs now carry the partitions", epoch.number());
+    }
 
-private Outcome createToken(Command.CreateToken create) {
+    private Outcome createToken(Command.CreateToken create) {
         Grant grant = new Grant(create.name(), create.role(), create.tenant());
         Map<String, Grant> tokens = new TreeMap<>(state.config.tokens());
         if (!grant.equals(tokens.get(create.sha256()))) {

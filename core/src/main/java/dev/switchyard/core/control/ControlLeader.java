@@ -267,16 +267,16 @@ public final class ControlLeader {
     }
 
     /** A new log is founded from its parent's replicas, so nothing moves during a split. */
-private Optional<? extends Change> place() {
-LogSplitter splitter = new LogSplitter(charter, state, census, nowMs);
-Births births = state.roster.births();
-if (births != null) {
-return splitter.born(births);
-}
-return new ReplicaBalancer(state.roster, census, nowMs).plan();
-}
+    private Optional<? extends Change> place() {
+        LogSplitter splitter = new LogSplitter(charter, state, census, nowMs);
+        Births births = state.roster.births();
+        if (births != null) {
+            return splitter.born(births);
+        }
+        return new ReplicaBalancer(state.roster, census, nowMs).plan();
+    }
 
-private void orderMoves() {
+    private void orderMoves() {
         errands.values().forEach(unsent -> unsent.removeIf(errand -> errand.moveTo() != null));
         new TreeMap<>(census.leaders(nowMs)).forEach((group, lead) -> {
             // A move that was given up halfway leaves a fourth replica.

@@ -109,10 +109,10 @@ public final class ControlState {
         } else if (change instanceof Change.Moves moves && moves.rosterRevision() == roster.revision()) {
             new ClusterRules(this, "(cluster)").move(moves);
         } else if (change instanceof Change.Split split && split.rosterRevision() == roster.revision()) {
-new ClusterRules(this, "(cluster)").split(split);
-} else if (change instanceof Change.Born born && born.rosterRevision() == roster.revision()) {
-roster = roster.withoutBirths();
-} else if (change instanceof Change.JarChunk chunk) {
+            new ClusterRules(this, "(cluster)").split(split);
+        } else if (change instanceof Change.Born born && born.rosterRevision() == roster.revision()) {
+            roster = roster.withoutBirths();
+        } else if (change instanceof Change.JarChunk chunk) {
             store(chunk);
         }
     }

@@ -33,7 +33,8 @@ public record Heartbeat(
         boolean warmingUp,
         List<String> limitsReached,
         @Nullable Long witnessedMs,
-        @Nullable Instant certificateExpires, long process) {
+        @Nullable Instant certificateExpires,
+        long process) {
     /** A move copies a whole log, so few run into a node at once. */
     public static final int MOVES_INTO_A_NODE = 2;
 
@@ -90,6 +91,8 @@ public record Heartbeat(
                 null,
                 false,
                 List.of(),
-                witnessedMs, null, 0);
+                witnessedMs,
+                null,
+                0);
     }
 }

@@ -16,14 +16,18 @@ record LogSplitter(Charter charter, ControlState state, Census census, long nowM
     /** Call it only while no replica is moving or about to. */
     Optional<Change> split() {
         int doubled = 2 * state.timeline.routing().logs(state.settings);
-        long nodes = state.roster.seats().values().stream().filter(seat -> !seat.draining()).count();
+        long nodes = state.roster.seats().values().stream()
+                .filter(seat -> !seat.draining())
+                .count();
         boolean wanted = doubled <= state.settings.partitions()
                 && (long) doubled * charter.founders().size() <= nodes * state.settings.logs();
         if (!wanted || !state.roster.seats().keySet().stream().allMatch(this::isFit)) {
             return Optional.empty();
         }
         Map<String, Long> processes = new TreeMap<>();
-        census.allUp(nowMs).forEach(node -> processes.put(node.beat().member().name(), node.beat().process()));
+        census.allUp(nowMs)
+                .forEach(node ->
+                        processes.put(node.beat().member().name(), node.beat().process()));
         return Optional.of(new Change.Split(state.roster.revision(), processes));
     }
 
@@ -48,7 +52,9 @@ record LogSplitter(Charter charter, ControlState state, Census census, long nowM
     }
 
     private boolean isFounded(GroupId group, boolean late) {
-        long current = state.roster.nodesOf(group).stream().filter(node -> census.current(group, node, nowMs)).count();
+        long current = state.roster.nodesOf(group).stream()
+                .filter(node -> census.current(group, node, nowMs))
+                .count();
         return current >= (late ? Placement.REPLICAS - 1 : Placement.REPLICAS);
     }
 }

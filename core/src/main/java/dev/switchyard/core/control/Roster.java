@@ -1,7 +1,6 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.timeline.LogCount;
-import org.jspecify.annotations.Nullable;
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes, and where replicas are. Every node keeps a copy.
@@ -22,7 +22,8 @@ public record Roster(
         NavigableMap<String, Seat> seats,
         NavigableMap<GroupId, List<String>> placement,
         NavigableMap<GroupId, List<String>> moves,
-        long replaceAfterS, @Nullable Births births) {
+        long replaceAfterS,
+        @Nullable Births births) {
     private static final long DEFAULT_REPLACE_AFTER_S = 60;
 
     /** A node has {@code started} once control has heard from it. After that it never founds a replica again. */
@@ -36,7 +37,8 @@ public record Roster(
                 seats,
                 Placement.founding(charter.founders(), charter.settings()),
                 new TreeMap<>(),
-                DEFAULT_REPLACE_AFTER_S, null);
+                DEFAULT_REPLACE_AFTER_S,
+                null);
     }
 
     public List<Member> members() {
@@ -88,19 +90,19 @@ public record Roster(
 
     Roster withReplaceAfter(long seconds) {
         return new Roster(revision + 1, seats, placement, moves, seconds, births);
-}
+    }
 
-/** Each new log starts on its parent's nodes. */
-Roster withBirths(Births begun) {
-NavigableMap<GroupId, List<String>> placed = new TreeMap<>(placement);
-LogCount split = begun.count();
-for (int log = split.logs() / 2; log < split.logs(); log++) {
-placed.put(GroupId.partition(log), nodesOf(GroupId.partition(split.parentOf(log))));
-}
-return new Roster(revision + 1, seats, placed, moves, replaceAfterS, begun);
-}
+    /** Each new log starts on its parent's nodes. */
+    Roster withBirths(Births begun) {
+        NavigableMap<GroupId, List<String>> placed = new TreeMap<>(placement);
+        LogCount split = begun.count();
+        for (int log = split.logs() / 2; log < split.logs(); log++) {
+            placed.put(GroupId.partition(log), nodesOf(GroupId.partition(split.parentOf(log))));
+        }
+        return new Roster(revision + 1, seats, placed, moves, replaceAfterS, begun);
+    }
 
-Roster withoutBirths() {
-return new Roster(revision + 1, seats, placement, moves, replaceAfterS, null);
-}
+    Roster withoutBirths() {
+        return new Roster(revision + 1, seats, placement, moves, replaceAfterS, null);
+    }
 }

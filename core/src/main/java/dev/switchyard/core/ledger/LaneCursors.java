@@ -1,8 +1,8 @@
 package dev.switchyard.core.ledger;
 
-import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
@@ -22,18 +22,18 @@ final class LaneCursors {
     private long capS = Long.MAX_VALUE;
 
     /** @param bornS by log, the tick at which it begins */
-LaneCursors(Settings settings, long timeS, long[] bornS) {
-shards = settings.ledgerShards();
-cursorsS = Arrays.stream(bornS).map(firstS -> Math.max(firstS, timeS)).toArray();
-}
+    LaneCursors(Settings settings, long timeS, long[] bornS) {
+        shards = settings.ledgerShards();
+        cursorsS = Arrays.stream(bornS).map(firstS -> Math.max(firstS, timeS)).toArray();
+    }
 
-/** Adds the logs of a split. Windows wait for them from the next tick on. */
-void addLogs(LogCount split) {
-int before = cursorsS.length;
-cursorsS = Arrays.copyOf(cursorsS, split.logs());
-Arrays.fill(cursorsS, before, cursorsS.length, split.sinceS());
-lowestS = -1;
-}
+    /** Adds the logs of a split. Windows wait for them from the next tick on. */
+    void addLogs(LogCount split) {
+        int before = cursorsS.length;
+        cursorsS = Arrays.copyOf(cursorsS, split.logs());
+        Arrays.fill(cursorsS, before, cursorsS.length, split.sinceS());
+        lowestS = -1;
+    }
 
     boolean isNext(Commit chunk) {
         return chunk.partition() < cursorsS.length && chunk.fromS() == cursorsS[chunk.partition()];
@@ -101,7 +101,7 @@ lowestS = -1;
 
     void moveShard(int shard, long[] toS) {
         // A log that is not known here yet can have committed nothing.
-for (int i = 0; i < Math.min(toS.length, cursorsS.length / shards); i++) {
+        for (int i = 0; i < Math.min(toS.length, cursorsS.length / shards); i++) {
             move(shard + i * shards, toS[i]);
         }
     }
@@ -164,7 +164,7 @@ for (int i = 0; i < Math.min(toS.length, cursorsS.length / shards); i++) {
     }
 
     static LaneCursors read(Decoder in, Settings settings, int logs, RowSpace space) {
-LaneCursors lane = new LaneCursors(settings, 0, new long[logs]);
+        LaneCursors lane = new LaneCursors(settings, 0, new long[logs]);
         lane.busyUntilS = in.getVarint();
         Arrays.setAll(lane.cursorsS, partition -> in.getVarint());
         in.getList(each -> StagedCommit.read(each, space))

@@ -149,14 +149,14 @@ public final class LedgerReads {
     }
 
     public int logs() {
-return progress.logs();
-}
+        return progress.logs();
+    }
 
-/** A log that the ledger has not yet heard of gets no lane to feed, and may trim nothing. */
-public Cursors cursors(int partition) {
-if (partition >= logs()) {
-return new Cursors(partition, 0, List.of(), Long.MAX_VALUE);
-}
+    /** A log that the ledger has not yet heard of gets no lane to feed, and may trim nothing. */
+    public Cursors cursors(int partition) {
+        if (partition >= logs()) {
+            return new Cursors(partition, 0, List.of(), Long.MAX_VALUE);
+        }
         List<Cursors.Cursor> busy = new ArrayList<>();
         progress.lanes().forEach((lane, cursors) -> {
             long cursorS = cursors.cursorS(partition);

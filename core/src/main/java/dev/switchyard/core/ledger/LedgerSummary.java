@@ -23,12 +23,10 @@ public record LedgerSummary(
         long ignoredCommits,
         long refusedCommits,
         Memory memory) {
-/** As of its newest epoch. */
-public int logs() {
-return lanes.stream().mapToInt(lane -> lane.cursorsS().length).min().orElse(0);
-}
-
-
+    /** As of its newest epoch. */
+    public int logs() {
+        return lanes.stream().mapToInt(lane -> lane.cursorsS().length).min().orElse(0);
+    }
 
     /**
      * What unsealed windows take of the leader's heap.

@@ -1,9 +1,9 @@
 package dev.switchyard.core.ledger;
 
-import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -53,10 +53,10 @@ final class Progress {
     /** A lane's cursors start with its first epoch, which precedes every tick at which it can have a row. */
     void addEpoch(Epoch epoch) {
         LogCount split = epoch.logs();
-if (split != null && split.logs() > logs()) {
-lanes.values().forEach(cursors -> cursors.addLogs(split));
-}
-routing = routing.with(List.of(epoch));
+        if (split != null && split.logs() > logs()) {
+            lanes.values().forEach(cursors -> cursors.addLogs(split));
+        }
+        routing = routing.with(List.of(epoch));
         recent = recent.with(List.of(epoch));
         epoch.lanes().forEach(lane -> addLane(lane, timeS));
     }
@@ -83,10 +83,10 @@ routing = routing.with(List.of(epoch));
     }
 
     int logs() {
-return routing.logs(settings);
-}
+        return routing.logs(settings);
+    }
 
-long firstTickS() {
+    long firstTickS() {
         return firstTickS;
     }
 

@@ -45,7 +45,8 @@ final class Admission {
     private boolean[] remembered = new boolean[256];
     private @Nullable Search search;
 
-    Admission(Settings settings, int logs, int partition, IdentityKey key, IdentityLookup identities, ParkingRoom room) {
+    Admission(
+            Settings settings, int logs, int partition, IdentityKey key, IdentityLookup identities, ParkingRoom room) {
         this.settings = settings;
         this.partition = partition;
         this.key = key;
@@ -83,9 +84,9 @@ final class Admission {
         }
         block.number(run);
         if (!findValid()) {
-return Verdicts.split(partitioner.logs());
-}
-long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
+            return Verdicts.split(partitioner.logs());
+        }
+        long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
         parking.beginRun();
         byte[] codes = judgeTimes(logTimeS, realTimeMs, unopened);
         if (ifLate != Verdict.TOO_LATE) {
@@ -103,17 +104,17 @@ long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
     }
 
     /** Returns false if some event has gone to another log with a split. */
-private boolean findValid() {
+    private boolean findValid() {
         for (int i = 0; i < run.count(); i++) {
             int bucket = run.bucket(i);
             // In any other log it would miss its original and count twice.
             int log = bucket == ScannedRun.INVALID ? -1 : partitioner.log(bucket, run.shift(i, partitioner));
-valid[i] = log == partition;
-if (log > partition && log % settings.logs() == partition % settings.logs()) {
-return false;
-}
-}
-return true;
+            valid[i] = log == partition;
+            if (log > partition && log % settings.logs() == partition % settings.logs()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The verdicts as they would be if no event were a duplicate. */
@@ -211,7 +212,7 @@ return true;
         long latestS = latestNanos / EventFormat.NANOS_PER_SECOND + 1;
         if (advance != null) {
             parking.release(advance.lastS());
-advance.epochs().forEach(epoch -> partitioner = partitioner.withLogs(epoch.logCount(settings)));
+            advance.epochs().forEach(epoch -> partitioner = partitioner.withLogs(epoch.logCount(settings)));
         }
         parked.clear();
         parkedBytes = 0;

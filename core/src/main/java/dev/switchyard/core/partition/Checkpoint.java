@@ -1,7 +1,7 @@
 package dev.switchyard.core.partition;
 
-import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.EpochJson;
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -25,7 +25,8 @@ public record Checkpoint(
         long served,
         Routing routing,
         List<Parked> parked,
-        Missing missing, long servedAtSplit) {
+        Missing missing,
+        long servedAtSplit) {
     public static final Checkpoint START = new Checkpoint(-1, -1, 0, 0, 0, Routing.EMPTY, List.of());
 
     private static final int FORMAT = 2;
@@ -47,11 +48,12 @@ public record Checkpoint(
     }
 
     /** Where a log begins that splits from another. It goes on with its parent's count of served seconds, by which their identities expire. */
-static Checkpoint ofNewLog(LogCount split, long served, Routing routing) {
-return new Checkpoint(split.firstIndex(), -1, 0, split.sinceS(), served, routing, List.of(), Missing.NONE, served);
-}
+    static Checkpoint ofNewLog(LogCount split, long served, Routing routing) {
+        return new Checkpoint(
+                split.firstIndex(), -1, 0, split.sinceS(), served, routing, List.of(), Missing.NONE, served);
+    }
 
-/**
+    /**
      * Every commit after this log time can be made from here. An event is committed by the time that its smallest window
      * closes, so from then on it does no harm to miss it.
      */
@@ -75,7 +77,10 @@ return new Checkpoint(split.firstIndex(), -1, 0, split.sinceS(), served, routing
         Encoder out = new Encoder().putByte(FORMAT).putSigned(index).putSigned(barrier);
         out.putVarint(nextBatch).putVarint(timeS).putVarint(served).putJson(routing);
         out.putList(parked, run -> run.write(out));
-        return out.putVarint(missing.throughS).putVarint(missing.bytes).putVarint(servedAtSplit).bytes();
+        return out.putVarint(missing.throughS)
+                .putVarint(missing.bytes)
+                .putVarint(servedAtSplit)
+                .bytes();
     }
 
     public static Checkpoint decode(Bytes bytes) {
@@ -89,6 +94,7 @@ return new Checkpoint(split.firstIndex(), -1, 0, split.sinceS(), served, routing
                 in.getVarint(),
                 EpochJson.routing(in.getBytes()),
                 in.getList(Parked::read),
-                whole ? Missing.NONE : new Missing(in.getVarint(), in.getVarint()), whole ? 0 : in.getVarint());
+                whole ? Missing.NONE : new Missing(in.getVarint(), in.getVarint()),
+                whole ? 0 : in.getVarint());
     }
 }

@@ -35,7 +35,7 @@ public final class LogReader {
     /** A checkpoint needs none, as it follows a tick. */
     private long lastBackfill;
 
-private long servedAtSplit;
+    private long servedAtSplit;
     private Routing routing;
 
     public LogReader(Settings settings, Checkpoint from) {
@@ -50,7 +50,7 @@ private long servedAtSplit;
         nextBatch = from.nextBatch();
         timeS = from.timeS();
         served = from.served();
-servedAtSplit = from.servedAtSplit();
+        servedAtSplit = from.servedAtSplit();
         routing = from.routing();
         parked = new ParkedEvents(from, keptBytes);
     }
@@ -89,8 +89,8 @@ servedAtSplit = from.servedAtSplit();
             throw new IllegalStateException("ticks after " + advance.afterS() + " follow " + timeS);
         }
         int logs = routing.logs(settings);
-routing = routing.with(advance.epochs());
-servedAtSplit = routing.logs(settings) > logs ? served : servedAtSplit;
+        routing = routing.with(advance.epochs());
+        servedAtSplit = routing.logs(settings) > logs ? served : servedAtSplit;
         boolean flushes = settings.flushesBetween(timeS, advance.lastS());
         for (long tickS : advance.ticksS()) {
             // Before the tick itself, which may be a jump that also closes and seals their windows.
@@ -105,7 +105,8 @@ servedAtSplit = routing.logs(settings) > logs ? served : servedAtSplit;
     }
 
     Checkpoint checkpoint() {
-        return new Checkpoint(index, barrier, nextBatch, timeS, served, routing, parked.held(), parked.missing(), servedAtSplit);
+        return new Checkpoint(
+                index, barrier, nextBatch, timeS, served, routing, parked.held(), parked.missing(), servedAtSplit);
     }
 
     public long index() {
@@ -130,10 +131,10 @@ servedAtSplit = routing.logs(settings) > logs ? served : servedAtSplit;
     }
 
     long servedAtSplit() {
-return servedAtSplit;
-}
+        return servedAtSplit;
+    }
 
-long served() {
+    long served() {
         return served;
     }
 

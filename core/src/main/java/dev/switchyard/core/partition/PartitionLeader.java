@@ -106,7 +106,7 @@ public final class PartitionLeader {
                     return new Deferred(admission.search(), run, backfills, reply);
                 }
                 // That the log has split is, like a verdict, true only once the batches before it are valid.
-draft.await(verdicts, nowMs, reply);
+                draft.await(verdicts, nowMs, reply);
                 timer.arrived(nowMs);
             } catch (MalformedException e) {
                 reply.accept(Verdicts.of(Outcome.MALFORMED));

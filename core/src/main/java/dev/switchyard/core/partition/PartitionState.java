@@ -1,10 +1,10 @@
 package dev.switchyard.core.partition;
 
-import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.partition.PartitionEntry.Batch;
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
@@ -27,8 +27,8 @@ public final class PartitionState {
     private static final int WHOLE_CHECKPOINTS = 3;
 
     private static final int LEAST_REHEARSED_BYTES = 4096;
-/** For how long after a split nothing is forgotten, so that a new log that is founded late still inherits it all. */
-private static final long INHERITANCE_S = 120;
+    /** For how long after a split nothing is forgotten, so that a new log that is founded late still inherits it all. */
+    private static final long INHERITANCE_S = 120;
 
     private static final LogReader.Listener IGNORE = new LogReader.Listener() {};
 
@@ -45,8 +45,8 @@ private static final long INHERITANCE_S = 120;
     private long checkpointedBytes;
     private long trimS;
     private long lastEventsIndex;
-/** Where the last generation of identities was closed. */
-private long closedIndex;
+    /** Where the last generation of identities was closed. */
+    private long closedIndex;
 
     private boolean rehearsable;
     private @Nullable Bookmark bookmark;
@@ -82,15 +82,15 @@ private long closedIndex;
             identities.closeGeneration(from.index(), 0, from.timeS());
         }
         closedIndex = from.index();
-reader = new LogReader(settings, from, room.keptBytes());
-forget();
+        reader = new LogReader(settings, from, room.keptBytes());
+        forget();
     }
 
     public void apply(long index, Bytes bytes) {
         PartitionEntry entry = PartitionEntry.decode(bytes);
         long beforeS = reader.timeS();
         long served = reader.served();
-int logs = reader.routing().logs(settings);
+        int logs = reader.routing().logs(settings);
         boolean valid = reader.read(index, entry, IGNORE);
         rehearsable = false;
         if (entry instanceof PartitionEntry.Barrier barrier && !barrier.ofOlderRelease()) {
@@ -106,10 +106,10 @@ int logs = reader.routing().logs(settings);
             trimS = Math.max(trimS, batch.trimS());
             if (settings.flushesBetween(beforeS, reader.timeS())) {
                 checkpoint(index);
-} else if (reader.routing().logs(settings) > logs) {
-closeGeneration(index);
-}
-}
+            } else if (reader.routing().logs(settings) > logs) {
+                closeGeneration(index);
+            }
+        }
         if (leader != null) {
             leader.applied(index, entry, valid);
         }
@@ -146,32 +146,33 @@ closeGeneration(index);
     }
 
     private void closeGeneration(long index) {
-identities.closeGeneration(index, keepThrough, reader.timeS());
-keepThrough = 0;
-closedIndex = index;
-}
+        identities.closeGeneration(index, keepThrough, reader.timeS());
+        keepThrough = 0;
+        closedIndex = index;
+    }
 
-private void forget() {
-boolean bequeathing = reader.routing().logs(settings) > settings.logs() && reader.served() - reader.servedAtSplit() < INHERITANCE_S;
-identities.forget(bequeathing ? reader.servedAtSplit() : reader.served(), reader.timeS());
-}
+    private void forget() {
+        boolean bequeathing = reader.routing().logs(settings) > settings.logs()
+                && reader.served() - reader.servedAtSplit() < INHERITANCE_S;
+        identities.forget(bequeathing ? reader.servedAtSplit() : reader.served(), reader.timeS());
+    }
 
-/**
- * What a replica of the log that has split from this one starts with; null until this replica has applied that split.
- *
- * @param all every epoch up to the split, at least
- */
-public @Nullable Inheritance inheritance(LogCount split, Routing all) {
-if (reader.routing().logs(settings) != split.logs()) {
-return null;
-}
-Routing routing = all.through(split).prunedAt(split.sinceS(), settings);
-return new Inheritance(Checkpoint.ofNewLog(split, reader.servedAtSplit(), routing), closedIndex);
-}
+    /**
+     * What a replica of the log that has split from this one starts with; null until this replica has applied that split.
+     *
+     * @param all every epoch up to the split, at least
+     */
+    public @Nullable Inheritance inheritance(LogCount split, Routing all) {
+        if (reader.routing().logs(settings) != split.logs()) {
+            return null;
+        }
+        Routing routing = all.through(split).prunedAt(split.sinceS(), settings);
+        return new Inheritance(Checkpoint.ofNewLog(split, reader.servedAtSplit(), routing), closedIndex);
+    }
 
-private void checkpoint(long index) {
+    private void checkpoint(long index) {
         closeGeneration(index);
-forget();
+        forget();
         Checkpoint reached = reader.checkpoint();
         bookmark = new Bookmark(lastEventsIndex, new TreeMap<>(unrecorded), reached.withoutParked());
         checkpoints.add(reached);
@@ -224,12 +225,12 @@ forget();
     }
 
     /** As {@link #checkpointFor}, or the start of a log that split from another only later, and so has nothing earlier. */
-public @Nullable Checkpoint checkpointOrStartFor(long cursorS) {
-    Checkpoint found = checkpointFor(cursorS);
-    return found == null && checkpoints.get(0).barrier() < 0 ? checkpoints.get(0) : found;
-}
+    public @Nullable Checkpoint checkpointOrStartFor(long cursorS) {
+        Checkpoint found = checkpointFor(cursorS);
+        return found == null && checkpoints.get(0).barrier() < 0 ? checkpoints.get(0) : found;
+    }
 
-/** The checkpoint that should now become the snapshot, if trimming to it frees at least this much log time. */
+    /** The checkpoint that should now become the snapshot, if trimming to it frees at least this much log time. */
     public @Nullable Checkpoint takeTrimPoint(long leastS) {
         Checkpoint point = checkpointFor(trimS);
         if (point == null
@@ -276,7 +277,14 @@ public @Nullable Checkpoint checkpointOrStartFor(long cursorS) {
     /** With the events of the entry that was just applied, if {@link #canRehearse}. */
     public Rehearsal rehearse(int partition, Bytes applied) {
         Batch batch = (Batch) PartitionEntry.decode(applied);
-        return new Rehearsal(settings, routing().logs(settings), partition, key, identities, timeS(), new BlockReader(batch.events(), reader.names()));
+        return new Rehearsal(
+                settings,
+                routing().logs(settings),
+                partition,
+                key,
+                identities,
+                timeS(),
+                new BlockReader(batch.events(), reader.names()));
     }
 
     /** Starts to lead. The nonce must differ from every other leader's, past and future. */
@@ -285,7 +293,7 @@ public @Nullable Checkpoint checkpointOrStartFor(long cursorS) {
         leader = new PartitionLeader(
                 reader,
                 () -> new Admission(settings, reader.routing().logs(settings), partition, key, identities, room),
- unrecordedBackfills().keySet(),
+                unrecordedBackfills().keySet(),
                 log,
                 nonce);
         return leader;

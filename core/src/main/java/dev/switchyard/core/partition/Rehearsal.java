@@ -53,7 +53,7 @@ public final class Rehearsal {
 
     private final Settings settings;
     private final int logs;
-private final int partition;
+    private final int partition;
     private final IdentityKey key;
     private final IdentityLookup identities;
     private final long timeS;
@@ -62,13 +62,15 @@ private final int partition;
     private int runs;
 
     Rehearsal(
-            Settings settings, int logs, int partition,
+            Settings settings,
+            int logs,
+            int partition,
             IdentityKey key,
             IdentityLookup identities,
             long timeS,
             BlockReader event) {
         this.settings = settings;
-this.logs = logs;
+        this.logs = logs;
         this.partition = partition;
         this.key = key;
         this.identities = new ReadOnly(identities);

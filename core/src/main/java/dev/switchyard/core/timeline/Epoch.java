@@ -1,7 +1,7 @@
 package dev.switchyard.core.timeline;
 
-import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,7 +25,8 @@ public record Epoch(
         Map<String, BucketSet> owners,
         Map<String, BucketSet> shadows,
         @Nullable GuardTerms guard,
-        @Nullable LedgerOrder order, @Nullable LogCount logs) {
+        @Nullable LedgerOrder order,
+        @Nullable LogCount logs) {
     public Epoch {
         owners = Collections.unmodifiableMap(new TreeMap<>(owners));
         shadows = Collections.unmodifiableMap(new TreeMap<>(shadows));
@@ -38,10 +39,10 @@ public record Epoch(
     }
 
     public int logCount(Settings settings) {
-return logs == null ? settings.logs() : logs.logs();
-}
+        return logs == null ? settings.logs() : logs.logs();
+    }
 
-public static Epoch first(String version) {
+    public static Epoch first(String version) {
         return new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null, null);
     }
 

@@ -48,7 +48,7 @@ public final class EpochJson {
         Map<String, BucketSet> shadows = Map.of();
         GuardTerms guard = null;
         LedgerOrder order = null;
-LogCount logs = null;
+        LogCount logs = null;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
             switch (in.currentName()) {
@@ -57,22 +57,22 @@ LogCount logs = null;
                 case "owners" -> owners = readBuckets(in);
                 case "shadows" -> shadows = readBuckets(in);
                 case "logs" -> logs = readLogs(in);
-case "guard" -> guard = readGuard(in);
+                case "guard" -> guard = readGuard(in);
                 case "order" -> order = Json.MAPPER.readValue(in, LedgerOrder.class); // Only after a repair.
                 default -> in.skipChildren();
             }
         }
         return new Epoch(number, effectiveFromS, owners, shadows, guard, order, logs);
-}
-
-private static LogCount readLogs(JsonParser in) throws IOException {
-    Map<String, Long> fields = new HashMap<>();
-    while (in.nextToken() == JsonToken.FIELD_NAME) {
-        in.nextToken();
-        fields.put(in.currentName(), in.getLongValue());
     }
-    return new LogCount(fields.getOrDefault("logs", 0L).intValue(), fields.getOrDefault("since_s", 0L));
-}
+
+    private static LogCount readLogs(JsonParser in) throws IOException {
+        Map<String, Long> fields = new HashMap<>();
+        while (in.nextToken() == JsonToken.FIELD_NAME) {
+            in.nextToken();
+            fields.put(in.currentName(), in.getLongValue());
+        }
+        return new LogCount(fields.getOrDefault("logs", 0L).intValue(), fields.getOrDefault("since_s", 0L));
+    }
 
     private static GuardTerms readGuard(JsonParser in) throws IOException {
         long number = 0;

@@ -1,10 +1,10 @@
 package dev.switchyard.core.timeline;
 
-import java.util.Objects;
-import java.util.Arrays;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,24 +21,28 @@ public record Routing(List<Epoch> epochs) {
     }
 
     /** How many logs there are as of its newest epoch. */
-public int logs(Settings settings) {
-    return epochs.isEmpty() ? settings.logs() : newest().logCount(settings);
-}
+    public int logs(Settings settings) {
+        return epochs.isEmpty() ? settings.logs() : newest().logCount(settings);
+    }
 
-/** By log, the tick at which it begins: 0, unless it split from another. It needs every epoch. */
-public long[] bornS(Settings settings) {
-    long[] bornS = new long[logs(settings)];
-    epochs.stream().map(Epoch::logs).filter(Objects::nonNull).distinct()
-            .forEach(split -> Arrays.fill(bornS, split.logs() / 2, split.logs(), split.sinceS()));
-    return bornS;
-}
+    /** By log, the tick at which it begins: 0, unless it split from another. It needs every epoch. */
+    public long[] bornS(Settings settings) {
+        long[] bornS = new long[logs(settings)];
+        epochs.stream()
+                .map(Epoch::logs)
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(split -> Arrays.fill(bornS, split.logs() / 2, split.logs(), split.sinceS()));
+        return bornS;
+    }
 
-/** Up to and with the epoch of a split. */
-public Routing through(LogCount split) {
-    return new Routing(List.copyOf(epochs.subList(0, 1 + epochs.stream().map(Epoch::logs).toList().indexOf(split))));
-}
+    /** Up to and with the epoch of a split. */
+    public Routing through(LogCount split) {
+        return new Routing(List.copyOf(
+                epochs.subList(0, 1 + epochs.stream().map(Epoch::logs).toList().indexOf(split))));
+    }
 
-/** Adds the epochs that it lacks. */
+    /** Adds the epochs that it lacks. */
     public Routing with(List<Epoch> more) {
         Routing routing = this;
         for (Epoch epoch : more) {

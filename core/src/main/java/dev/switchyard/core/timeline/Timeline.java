@@ -64,17 +64,29 @@ public record Timeline(List<Run> runs, Routing routing) {
             @Nullable LedgerOrder order,
             Settings settings) {
         LogCount logs = routing.epochs().isEmpty() ? null : routing.newest().logs();
-return withEpoch(owners, shadows, guard, order, logs, settings);
-}
+        return withEpoch(owners, shadows, guard, order, logs, settings);
+    }
 
-/** Doubles the logs, in an epoch that is otherwise like the last. */
-public Timeline withSplit(Settings settings) {
-Epoch last = routing.newest();
-return withEpoch(last.owners(), last.shadows(), last.guard(), null, new LogCount(2 * last.logCount(settings), timeS()), settings);
-}
+    /** Doubles the logs, in an epoch that is otherwise like the last. */
+    public Timeline withSplit(Settings settings) {
+        Epoch last = routing.newest();
+        return withEpoch(
+                last.owners(),
+                last.shadows(),
+                last.guard(),
+                null,
+                new LogCount(2 * last.logCount(settings), timeS()),
+                settings);
+    }
 
-private Timeline withEpoch(Map<String, BucketSet> owners, Map<String, BucketSet> shadows, @Nullable GuardTerms guard, @Nullable LedgerOrder order, @Nullable LogCount logs, Settings settings) {
-long effectiveFromS = routing.epochs().isEmpty() ? 0 : settings.nextBoundaryS(timeS());
+    private Timeline withEpoch(
+            Map<String, BucketSet> owners,
+            Map<String, BucketSet> shadows,
+            @Nullable GuardTerms guard,
+            @Nullable LedgerOrder order,
+            @Nullable LogCount logs,
+            Settings settings) {
+        long effectiveFromS = routing.epochs().isEmpty() ? 0 : settings.nextBoundaryS(timeS());
         Epoch epoch = new Epoch(routing.newestNumber() + 1, effectiveFromS, owners, shadows, guard, order, logs);
         return new Timeline(runs, routing.with(List.of(epoch)));
     }

@@ -236,7 +236,8 @@ final class Rig {
                                 warmingUp.contains(name),
                                 List.of(),
                                 witness.timeMs(nowMs),
-                                certificates.get(name), 0),
+                                certificates.get(name),
+                                0),
                         nowMs);
                 for (Errand errand : leader.takeErrands(name)) {
                     replicas.compute(

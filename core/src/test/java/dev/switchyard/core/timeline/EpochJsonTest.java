@@ -30,7 +30,14 @@ class EpochJsonTest {
             LedgerOrder order = random.nextBoolean()
                     ? null
                     : new LedgerOrder(LedgerOrder.Kind.REPLACE, "v1", 9, "v1-b3", "v2", 4L, Map.of("number", 7L));
-            epochs.add(new Epoch(number, 4_000_000_000L + number, owners, shadows, guard, order, number < 9 ? null : new LogCount(12, 4_000_000_009L)));
+            epochs.add(new Epoch(
+                    number,
+                    4_000_000_000L + number,
+                    owners,
+                    shadows,
+                    guard,
+                    order,
+                    number < 9 ? null : new LogCount(12, 4_000_000_009L)));
         }
         assertThat(epochs).allMatch(epoch -> EpochJson.epoch(Json.encode(epoch)).equals(epoch));
         assertThat(List.of(Routing.EMPTY, new Routing(epochs)))

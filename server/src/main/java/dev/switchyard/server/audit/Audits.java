@@ -73,7 +73,9 @@ public final class Audits {
                         409, window + " is from before this cluster was restored, so its events are not all here");
             }
             return ledger.owners(window)
-                    .thenCompose(epoch -> ledger.summary().thenCompose(now -> compare(header, view.totals(), epoch.orElseThrow(), now.logs(), version)));
+                    .thenCompose(epoch -> ledger.summary()
+                            .thenCompose(
+                                    now -> compare(header, view.totals(), epoch.orElseThrow(), now.logs(), version)));
         });
     }
 

@@ -109,7 +109,8 @@ final class Restatement {
     }
 
     private void check() {
-        IntStream.range(0, adjustments.cut().join().cursors().size()).mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
+        IntStream.range(0, adjustments.cut().join().cursors().size())
+                .mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
                 .toList()
                 .forEach(CompletableFuture::join);
         for (long sizeS : settings.windowsS()) {

@@ -1,6 +1,5 @@
 package dev.switchyard.server.control;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.switchyard.core.control.ClockTrouble;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
@@ -41,6 +40,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -107,29 +107,29 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     /** From now on it founds this node's replicas of each log that splits off. Call it after {@link #start}. */
-public void foundNewLogs(NewLogs seeds) {
-    AtomicBoolean looking = new AtomicBoolean();
-    onChange(() -> {
-        if (copy.get().roster().births() != null && looking.compareAndSet(false, true)) {
-            disk.execute(() -> foundNewLogs(seeds, looking));
+    public void foundNewLogs(NewLogs seeds) {
+        AtomicBoolean looking = new AtomicBoolean();
+        onChange(() -> {
+            if (copy.get().roster().births() != null && looking.compareAndSet(false, true)) {
+                disk.execute(() -> foundNewLogs(seeds, looking));
+            }
+        });
+    }
+
+    /** A new log takes no events until it is founded, so this looks far more often than control speaks. */
+    private void foundNewLogs(NewLogs seeds, AtomicBoolean looking) {
+        boolean done = true;
+        try {
+            done = steward.foundNewLogs(seeds);
+        } finally {
+            looking.set(!done);
         }
-    });
-}
-
-/** A new log takes no events until it is founded, so this looks far more often than control speaks. */
-private void foundNewLogs(NewLogs seeds, AtomicBoolean looking) {
-    boolean done = true;
-    try {
-        done = steward.foundNewLogs(seeds);
-    } finally {
-        looking.set(!done);
+        if (!done) {
+            disk.schedule(() -> foundNewLogs(seeds, looking), NEW_LOGS_EVERY_MS, TimeUnit.MILLISECONDS);
+        }
     }
-    if (!done) {
-        disk.schedule(() -> foundNewLogs(seeds, looking), NEW_LOGS_EVERY_MS, TimeUnit.MILLISECONDS);
-    }
-}
 
-/**
+    /**
      * Founds this node's replicas if it was told to and has none, and begins to follow control.
      *
      * @return completes once the node knows the cluster's tokens and members, which needs a peer if its folder is empty

@@ -1,8 +1,6 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.storage.identity.DiskIdentityStore;
 import dev.switchyard.core.control.Births;
-import java.util.concurrent.ThreadLocalRandom;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Errand;
 import dev.switchyard.core.control.Heartbeat;
@@ -14,6 +12,7 @@ import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.server.NodeConfig;
+import dev.switchyard.storage.identity.DiskIdentityStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +38,7 @@ final class Steward {
     private final Supplier<Vitals> vitals;
     private final Set<GroupId> busy = ConcurrentHashMap.newKeySet();
     private final long process = ThreadLocalRandom.current().nextLong();
-private volatile @Nullable ReplicaHost host;
+    private volatile @Nullable ReplicaHost host;
 
     Steward(
             NodeConfig config,
@@ -75,7 +75,8 @@ private volatile @Nullable ReplicaHost host;
                 now.warmingUp(),
                 now.limitsReached(),
                 clock.witnessedMs(),
-                now.certificateExpires(), process);
+                now.certificateExpires(),
+                process);
     }
 
     /** Creates the founding replicas that are missing, unless the cluster knows that this node has run before. */
@@ -102,40 +103,57 @@ private volatile @Nullable ReplicaHost host;
         if (isSeated(roster)) {
             Map<GroupId, Replica> held = replicas();
             Births births = roster.births();
-roster.groupsOn(self).stream()
-.filter(group -> births == null || !births.includes(group) || held.containsKey(group))
-.filter(group -> !held.containsKey(group)
+            roster.groupsOn(self).stream()
+                    .filter(group -> births == null || !births.includes(group) || held.containsKey(group))
+                    .filter(group -> !held.containsKey(group)
                             || !held.get(group).status().waitingFor().isEmpty())
                     .forEach(group -> Objects.requireNonNull(host).rejoin(group, roster.nodesOf(group)));
         }
     }
 
     /** Founds this node's replicas of the logs that have just split off, each once its parent here has applied the split. Returns false if one must wait. */
-boolean foundNewLogs(NewLogs seeds) {
-    View view = copy.get();
-    Births births = view.roster().births();
-    String self = config.self().name();
-    if (births == null || !isSeated(view.roster()) || view.timeline().routing().logs(config.charter().settings()) != births.count().logs()) {
-return true;
-}
-    boolean newcomer = Objects.equals(births.processes().get(self), process);
-    List<GroupId> own = view.roster().groupsOn(self).stream().filter(births::includes).toList();
-for (GroupId group : own) {
-if (!replicas().containsKey(group)) {
-            seeds.seed(group.value(), births.count(), view.timeline().routing(), snapshot ->
-                    Objects.requireNonNull(host).found(group, view.roster().nodesOf(group), new ReplicaHost.Seed(births.count().firstIndex(), snapshot, DiskIdentityStore::checksOnRead, newcomer)));
-}
-}
-return replicas().keySet().containsAll(own);
-}
+    boolean foundNewLogs(NewLogs seeds) {
+        View view = copy.get();
+        Births births = view.roster().births();
+        String self = config.self().name();
+        if (births == null
+                || !isSeated(view.roster())
+                || view.timeline().routing().logs(config.charter().settings())
+                        != births.count().logs()) {
+            return true;
+        }
+        boolean newcomer = Objects.equals(births.processes().get(self), process);
+        List<GroupId> own =
+                view.roster().groupsOn(self).stream().filter(births::includes).toList();
+        for (GroupId group : own) {
+            if (!replicas().containsKey(group)) {
+                seeds.seed(
+                        group.value(),
+                        births.count(),
+                        view.timeline().routing(),
+                        snapshot -> Objects.requireNonNull(host)
+                                .found(
+                                        group,
+                                        view.roster().nodesOf(group),
+                                        new ReplicaHost.Seed(
+                                                births.count().firstIndex(),
+                                                snapshot,
+                                                DiskIdentityStore::checksOnRead,
+                                                newcomer)));
+            }
+        }
+        return replicas().keySet().containsAll(own);
+    }
 
-/** A second process under a running node's name must not act for it. */
-private boolean isSeated(Roster roster) {
-    return copy.known().isDone() && roster.members(List.of(config.self().name())).stream()
-            .anyMatch(member -> member.peerAddress().equals(config.self().peerAddress()));
-}
+    /** A second process under a running node's name must not act for it. */
+    private boolean isSeated(Roster roster) {
+        return copy.known().isDone()
+                && roster.members(List.of(config.self().name())).stream()
+                        .anyMatch(member ->
+                                member.peerAddress().equals(config.self().peerAddress()));
+    }
 
-void run(List<Errand> errands) {
+    void run(List<Errand> errands) {
         for (Errand errand : errands) {
             Replica replica = replicas().get(errand.group());
             if (replica != null && replica.status().leading() && busy.add(errand.group())) {

@@ -43,7 +43,7 @@ public final class Ingest implements AutoCloseable {
 
     private final ScheduledExecutorService loop = Loops.start("ingest");
     private final Settings settings;
-private final ClusterLink link;
+    private final ClusterLink link;
     private final LeaderScout scout;
     private final Submissions submissions;
     private final PartitionIngress local;
@@ -75,7 +75,7 @@ private final ClusterLink link;
         settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
         refusals = new Refusals(config.data(), config.self().name(), peers, link);
-        
+
         submissions = new Submissions(settings.partitions(), loop);
         local = refusals.around(ingress);
         fromClients = refusals.around((partition, events) -> ClientCheck.submit(ingress, partition, events));
@@ -159,13 +159,13 @@ private final ClusterLink link;
     }
 
     private int logs() {
-return link.timeline().routing().logs(settings);
-}
+        return link.timeline().routing().logs(settings);
+    }
 
-private void look() {
+    private void look() {
         scout.look();
-int logs = logs();
-List.of(toLeaders, toRelays, backfillToLeaders).forEach(router -> router.growTo(logs));
+        int logs = logs();
+        List.of(toLeaders, toRelays, backfillToLeaders).forEach(router -> router.growTo(logs));
         large = link.members().size() > MOST_DIRECT_NODES;
     }
 }

@@ -75,7 +75,9 @@ final class LeaderScout {
                 .map(group -> new Claim(group.getKey(), 0, null, group.getValue()))
                 .toList();
         Settings settings = config.charter().settings();
-        return new Layout(settings.partitioner().withLogs(link.timeline().routing().logs(settings)), withAddresses(placement, port));
+        return new Layout(
+                settings.partitioner().withLogs(link.timeline().routing().logs(settings)),
+                withAddresses(placement, port));
     }
 
     /** Leaves out nodes that this one has not heard of yet. */

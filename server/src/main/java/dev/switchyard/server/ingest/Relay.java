@@ -1,7 +1,5 @@
 package dev.switchyard.server.ingest;
 
-import java.util.stream.IntStream;
-import java.util.function.IntSupplier;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
@@ -14,6 +12,8 @@ import dev.switchyard.routing.PartitionIngress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 
 /**
  * The middle step in a large cluster, where a gateway that called every leader would send an event or two in each call.
@@ -54,10 +54,10 @@ final class Relay implements PartitionIngress {
 
     private static Verdicts verdicts(BatchResult result) {
         // One reply cannot speak for a run that a split has divided between two logs.
-if (IntStream.range(1, result.size()).anyMatch(event -> result.loggedAtS(event) != result.loggedAtS(0))) {
-return Verdicts.of(Verdicts.Outcome.IN_DOUBT);
-}
-if (result.verdict(0) == Verdict.UNKNOWN && !result.wasInDoubt(0)) {
+        if (IntStream.range(1, result.size()).anyMatch(event -> result.loggedAtS(event) != result.loggedAtS(0))) {
+            return Verdicts.of(Verdicts.Outcome.IN_DOUBT);
+        }
+        if (result.verdict(0) == Verdict.UNKNOWN && !result.wasInDoubt(0)) {
             return Verdicts.of(result.overloaded() ? Verdicts.Outcome.OVERLOADED : Verdicts.Outcome.NOT_LEADER);
         }
         byte[] codes = new byte[result.size()];

@@ -12,7 +12,6 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
-import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.runtime.Readers;
 import java.util.Map;
 import java.util.Objects;

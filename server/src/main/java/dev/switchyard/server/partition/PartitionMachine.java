@@ -1,17 +1,16 @@
 package dev.switchyard.server.partition;
 
-import dev.switchyard.server.control.NewLogs;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.switchyard.core.partition.Inheritance;
-import dev.switchyard.core.timeline.Routing;
-import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.Inheritance;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.timeline.LogCount;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
+import dev.switchyard.server.control.NewLogs;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.storage.Folders;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -308,32 +308,32 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     /** See {@link NewLogs#seed}. */
-void bequeath(LogCount split, Routing all, Consumer<Replica.SnapshotWriter> found) {
-    record Estate(Checkpoint start, IdentitySnapshot files) {}
-    AtomicReference<@Nullable Estate> taken = new AtomicReference<>();
-    loop.await(() -> {
-        Open current = open;
-        Inheritance left = current == null ? null : current.state.inheritance(split, all);
-        if (current != null && left != null) {
-            taken.set(new Estate(left.start(), current.identities.snapshot(left.identitiesThrough())));
-        }
-    });
-    Estate estate = taken.get();
-    if (estate != null) {
-        try (IdentitySnapshot files = estate.files) {
-            found.accept(snapshotOf(estate.start, files));
+    void bequeath(LogCount split, Routing all, Consumer<Replica.SnapshotWriter> found) {
+        record Estate(Checkpoint start, IdentitySnapshot files) {}
+        AtomicReference<@Nullable Estate> taken = new AtomicReference<>();
+        loop.await(() -> {
+            Open current = open;
+            Inheritance left = current == null ? null : current.state.inheritance(split, all);
+            if (current != null && left != null) {
+                taken.set(new Estate(left.start(), current.identities.snapshot(left.identitiesThrough())));
+            }
+        });
+        Estate estate = taken.get();
+        if (estate != null) {
+            try (IdentitySnapshot files = estate.files) {
+                found.accept(snapshotOf(estate.start, files));
+            }
         }
     }
-}
 
-private static Replica.SnapshotWriter snapshotOf(Checkpoint point, IdentitySnapshot files) {
-    return into -> {
-        Files.write(into.resolve(CHECKPOINT_FILE), point.encode().copy());
-        files.writeTo(into);
-    };
-}
+    private static Replica.SnapshotWriter snapshotOf(Checkpoint point, IdentitySnapshot files) {
+        return into -> {
+            Files.write(into.resolve(CHECKPOINT_FILE), point.encode().copy());
+            files.writeTo(into);
+        };
+    }
 
-void wake() {
+    void wake() {
         Leadership leading = leadership;
         if (leading != null) {
             loop.execute(leading::poll);

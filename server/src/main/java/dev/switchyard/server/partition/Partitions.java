@@ -1,13 +1,11 @@
 package dev.switchyard.server.partition;
 
-import dev.switchyard.server.control.NewLogs;
-import java.util.function.Consumer;
-import dev.switchyard.core.timeline.Routing;
-import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.ParkingRoom;
+import dev.switchyard.core.timeline.LogCount;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
@@ -18,6 +16,7 @@ import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.control.NewLogs;
 import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
@@ -40,6 +39,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -151,14 +151,14 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     }
 
     /** See {@link NewLogs#seed}. */
-public void seed(int log, LogCount split, Routing all, Consumer<Replica.SnapshotWriter> found) {
-    PartitionMachine parent = machines.get(split.parentOf(log));
-    if (parent != null) {
-        parent.bequeath(split, all, found);
+    public void seed(int log, LogCount split, Routing all, Consumer<Replica.SnapshotWriter> found) {
+        PartitionMachine parent = machines.get(split.parentOf(log));
+        if (parent != null) {
+            parent.bequeath(split, all, found);
+        }
     }
-}
 
-public void timelineChanged() {
+    public void timelineChanged() {
         shared.timeline.update(shared.link.timeline(), () -> machines.values().forEach(PartitionMachine::wake));
     }
 

@@ -56,10 +56,10 @@ final class Recomputation implements Feed.Sink {
             long asOfS = Math.max(
                     replay.asOfS(), Backfill.timeOfSerialS(replay.scope().backfilledThrough()) + 1);
             if (asOfS <= from.timeS()) { // The log split from another only after that.
-result.complete(new WindowTables(replay.grainS()).encode());
-return;
-}
-Recomputation recomputation = new Recomputation(source, worker, replay, from, asOfS, result);
+                result.complete(new WindowTables(replay.grainS()).encode());
+                return;
+            }
+            Recomputation recomputation = new Recomputation(source, worker, replay, from, asOfS, result);
             recomputation.startOnceLogged(source, from);
         } catch (RpcException e) {
             result.completeExceptionally(e);

@@ -177,10 +177,10 @@ class ControlPlaneTest {
     }
 
     private final class Host implements ReplicaHost {
-@Override
-public void found(GroupId group, List<String> nodes, Seed seed) {
-throw new UnsupportedOperationException("no log splits here");
-}
+        @Override
+        public void found(GroupId group, List<String> nodes, Seed seed) {
+            throw new UnsupportedOperationException("no log splits here");
+        }
 
         @Override
         public void found(GroupId group, List<String> nodes) {

@@ -1,14 +1,14 @@
 package dev.switchyard.simulator.check;
 
-import dev.switchyard.protocol.EventReader;
-import dev.switchyard.core.timeline.Epoch;
-import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.timeline.Advance;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
@@ -38,8 +38,8 @@ public final class AcceptedEvents {
         long timeS;
         long served;
         int backfills;
-int logs;
-}
+        int logs;
+    }
 
     private final Settings settings;
     private final List<Partition> partitions;
@@ -50,31 +50,32 @@ int logs;
 
     AcceptedEvents(Settings settings) {
         this.settings = settings;
-        partitions = new ArrayList<>(Stream.generate(Partition::new).limit(settings.logs()).toList());
-}
+        partitions = new ArrayList<>(
+                Stream.generate(Partition::new).limit(settings.logs()).toList());
+    }
 
-/** Call it as control commits a split. */
-void split(LogCount split) {
-while (partitions.size() < split.logs()) {
-Partition born = new Partition();
-born.index = split.firstIndex();
-born.timeS = split.sinceS();
-born.logs = split.logs();
-partitions.add(born);
-}
-}
+    /** Call it as control commits a split. */
+    void split(LogCount split) {
+        while (partitions.size() < split.logs()) {
+            Partition born = new Partition();
+            born.index = split.firstIndex();
+            born.timeS = split.sinceS();
+            born.logs = split.logs();
+            partitions.add(born);
+        }
+    }
 
-/** A new log goes on from its parent's count of served seconds. */
-private void bequeath(int number, Advance advance) {
-Partition parent = partitions.get(number);
-for (Epoch epoch : advance.epochs()) {
-LogCount split = epoch.logs();
-if (split != null && split.logs() > parent.logs) {
-parent.logs = split.logs();
-partitions.get(number + split.logs() / 2).served = parent.served;
-}
-}
-}
+    /** A new log goes on from its parent's count of served seconds. */
+    private void bequeath(int number, Advance advance) {
+        Partition parent = partitions.get(number);
+        for (Epoch epoch : advance.epochs()) {
+            LogCount split = epoch.logs();
+            if (split != null && split.logs() > parent.logs) {
+                parent.logs = split.logs();
+                partitions.get(number + split.logs() / 2).served = parent.served;
+            }
+        }
+    }
 
     public void sent(Usage event) {
         sent.computeIfAbsent(event.identity(), identity -> new ArrayList<>()).add(event);
@@ -96,9 +97,9 @@ partitions.get(number + split.logs() / 2).served = parent.served;
             accept(number, BlockReader.alone(batch.backfill().events()), true, listener);
             Advance advance = batch.advance();
             if (advance != null) {
-bequeath(number, advance);
-}
-if (advance != null && advance.lastS() > partition.timeS) {
+                bequeath(number, advance);
+            }
+            if (advance != null && advance.lastS() > partition.timeS) {
                 partition.timeS = advance.lastS();
                 partition.served++;
                 partition.backfills = 0;
@@ -159,19 +160,19 @@ if (advance != null && advance.lastS() > partition.timeS) {
     }
 
     /** In the log that now takes the event. */
-long served(Usage event) {
-EventReader reader = new EventReader(Usage.encode(List.of(event)));
-reader.next();
-int log = settings.partitioner().log(reader);
-for (int logs = 2 * settings.logs(); logs <= partitions.get(log).logs; logs *= 2) {
-log = settings.partitioner().withLogs(logs).log(reader);
-}
-return served(log);
-}
+    long served(Usage event) {
+        EventReader reader = new EventReader(Usage.encode(List.of(event)));
+        reader.next();
+        int log = settings.partitioner().log(reader);
+        for (int logs = 2 * settings.logs(); logs <= partitions.get(log).logs; logs *= 2) {
+            log = settings.partitioner().withLogs(logs).log(reader);
+        }
+        return served(log);
+    }
 
-private long served(int partition) {
-return partitions.get(partition).served;
-}
+    private long served(int partition) {
+        return partitions.get(partition).served;
+    }
 
     /** No event will be logged before this time any more. */
     long slowestS() {

@@ -1,7 +1,7 @@
 package dev.switchyard.simulator.check;
 
-import dev.switchyard.core.control.Births;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.switchyard.core.control.Births;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Command;
@@ -124,10 +124,10 @@ public final class Referee {
     private void decided(Change change) {
         long beforeS = decisions.state().timeline().timeS();
         decisions.read(change);
-Births births = decisions.state().roster().births();
-if (births != null) {
-events.split(births.count());
-}
+        Births births = decisions.state().roster().births();
+        if (births != null) {
+            events.split(births.count());
+        }
         long timeS = decisions.state().timeline().timeS();
         Violation.unless(timeS >= beforeS, "log time went back from %d to %d", beforeS, timeS);
         Violation.unless(timeS * 1000 <= world.realMs(), "a wrong clock moved log time to %d", timeS);

@@ -1,14 +1,13 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.protocol.Decoder;
 import dev.switchyard.core.control.Births;
 import dev.switchyard.core.control.Change;
-import dev.switchyard.core.control.ControlState;
-import org.jspecify.annotations.Nullable;
 import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Roster;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.simulator.world.Machine;
 import dev.switchyard.simulator.world.ModelLog;
@@ -24,8 +23,8 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of a simulated cluster, with their replicas where production would place them. */
 public final class Cluster {
@@ -42,14 +41,14 @@ public final class Cluster {
     public final List<ModelLog<?>> logs = new ArrayList<>();
 
     private final BiConsumer<GroupId, Bytes> observer;
-private final ControlState decided;
+    private final ControlState decided;
 
-/** The observer sees each entry of each group as it is committed. */
+    /** The observer sees each entry of each group as it is committed. */
     public Cluster(World world, Charter charter, BiConsumer<GroupId, Bytes> observer) {
         this.world = world;
         this.charter = charter;
-this.observer = observer;
-decided = ControlState.founding(charter);
+        this.observer = observer;
+        decided = ControlState.founding(charter);
         nodes = charter.founders().stream()
                 .map(member -> new Node(this, member))
                 .toList();
@@ -62,34 +61,34 @@ decided = ControlState.founding(charter);
     }
 
     private void addLogs(int count, Roster roster, long firstIndex) {
-while (partitions.size() < count) {
-partitions.add(found(GroupId.partition(partitions.size()), roster, firstIndex, PartitionReplica::new));
-}
-}
+        while (partitions.size() < count) {
+            partitions.add(found(GroupId.partition(partitions.size()), roster, firstIndex, PartitionReplica::new));
+        }
+    }
 
-/** The logs of a split are there from the moment that it is committed, with replicas that have yet to be founded. */
-private void committed(GroupId group, Bytes entry) {
-observer.accept(group, entry);
-if (group.equals(GroupId.CONTROL)) {
-decided.apply(Change.read(new Decoder(entry)));
-Births births = decided.roster().births();
-if (births != null) {
-addLogs(births.count().logs(), decided.roster(), births.count().firstIndex() + 1);
-}
-}
-}
+    /** The logs of a split are there from the moment that it is committed, with replicas that have yet to be founded. */
+    private void committed(GroupId group, Bytes entry) {
+        observer.accept(group, entry);
+        if (group.equals(GroupId.CONTROL)) {
+            decided.apply(Change.read(new Decoder(entry)));
+            Births births = decided.roster().births();
+            if (births != null) {
+                addLogs(births.count().logs(), decided.roster(), births.count().firstIndex() + 1);
+            }
+        }
+    }
 
-/** Null unless the logs have just split. */
-public @Nullable Births births() {
-return decided.roster().births();
-}
+    /** Null unless the logs have just split. */
+    public @Nullable Births births() {
+        return decided.roster().births();
+    }
 
-/** Has control double the logs, as it would once enough nodes have joined. */
-public void split() {
-control.forEach(ControlReplica::split);
-}
+    /** Has control double the logs, as it would once enough nodes have joined. */
+    public void split() {
+        control.forEach(ControlReplica::split);
+    }
 
-private <S, R extends Replica<S>> List<R> found(
+    private <S, R extends Replica<S>> List<R> found(
             GroupId group, Roster roster, long firstIndex, BiFunction<Node, ModelLog<S>, R> host) {
         ModelLog<S> log = new ModelLog<>(group, world, firstIndex, entry -> committed(group, entry));
         logs.add(log);

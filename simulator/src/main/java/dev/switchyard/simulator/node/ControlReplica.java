@@ -1,7 +1,5 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.protocol.Settings;
-import java.util.Map;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ClockNews;
@@ -16,8 +14,10 @@ import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public final class ControlReplica extends Replica<Bytes> {
     private ControlState state;
     private ClusterClock clock = new ClusterClock();
     private @Nullable ControlLeader leader;
-private @Nullable Log appending;
+    private @Nullable Log appending;
 
     ControlReplica(Node node, ModelLog<Bytes> log) {
         super(node.machine, log);
@@ -71,7 +71,7 @@ private @Nullable Log appending;
 
     @Override
     protected void lead(Log appender) {
-appending = appender;
+        appending = appender;
         ControlLeader term = new ControlLeader(cluster.charter, state, clock, withSlowSteps(appender), world.nowMs());
         leader = term;
         poll(term);
@@ -102,14 +102,19 @@ appending = appender;
     }
 
     void split() {
-Settings settings = cluster.charter.settings();
-boolean possible = state.roster().births() == null && 2 * state.timeline().routing().logs(settings) <= settings.partitions();
-if (leader != null && appending != null && isLeading() && possible && state.timeline().timeS() > 0) {
-appending.append(new Change.Split(state.roster().revision(), Map.of()).encode(), () -> {});
-}
-}
+        Settings settings = cluster.charter.settings();
+        boolean possible = state.roster().births() == null
+                && 2 * state.timeline().routing().logs(settings) <= settings.partitions();
+        if (leader != null
+                && appending != null
+                && isLeading()
+                && possible
+                && state.timeline().timeS() > 0) {
+            appending.append(new Change.Split(state.roster().revision(), Map.of()).encode(), () -> {});
+        }
+    }
 
-private void poll(ControlLeader term) {
+    private void poll(ControlLeader term) {
         if (term.equals(leader)) {
             machine.after(term.poll(world.nowMs()) - world.nowMs(), () -> poll(term));
         }

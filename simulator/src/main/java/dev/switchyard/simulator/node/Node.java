@@ -129,11 +129,11 @@ public final class Node {
     }
 
     private void beat() {
-List.copyOf(replicas).forEach(replica -> {
-if (replica instanceof PartitionReplica log && !log.isFounded()) {
-log.inherit();
-}
-});
+        List.copyOf(replicas).forEach(replica -> {
+            if (replica instanceof PartitionReplica log && !log.isFounded()) {
+                log.inherit();
+            }
+        });
         List<WorkerReport> workers = new ArrayList<>();
         builds.forEach((version, build) -> {
             Set<Lane> lanes = new TreeSet<>(List.of(Lane.owner(version), Lane.shadowOf(version)));
@@ -146,7 +146,10 @@ log.inherit();
                 workers.add(new WorkerReport(lane, build.id(), !deadWorkers.contains(version), null, 0, events, 0));
             }
         });
-        List<ReplicaStatus> statuses = replicas.stream().filter(Replica::isFounded).map(Replica::status).toList();
+        List<ReplicaStatus> statuses = replicas.stream()
+                .filter(Replica::isFounded)
+                .map(Replica::status)
+                .toList();
         Heartbeat beat = new Heartbeat(
                 member, machine.wallMs(), witness.timeMs(cluster.world.nowMs()), config.revision(), statuses, workers);
         for (ControlReplica control : cluster.control) {

@@ -1,12 +1,8 @@
 package dev.switchyard.simulator.node;
 
-import java.util.Objects;
-import dev.switchyard.core.partition.Inheritance;
-import dev.switchyard.core.timeline.Routing;
-import dev.switchyard.core.timeline.LogCount;
-import dev.switchyard.core.control.Births;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.control.Births;
 import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LogEntry;
@@ -14,10 +10,13 @@ import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Deferred;
+import dev.switchyard.core.partition.Inheritance;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.LogCount;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdicts;
@@ -25,6 +24,7 @@ import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +46,8 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private long timerAtMs = Long.MAX_VALUE;
     private @Nullable LaneHost lanes;
     private CommitLine.@Nullable Subscriber subscriber;
-/** The first snapshot that it was given, if its log split from another. */
-private @Nullable Snapshot seed;
+    /** The first snapshot that it was given, if its log split from another. */
+    private @Nullable Snapshot seed;
 
     PartitionReplica(Node node, ModelLog<Snapshot> log) {
         super(node.machine, log);
@@ -75,23 +75,33 @@ private @Nullable Snapshot seed;
     }
 
     /** Founds it from its parent on this node. Once the split is over, it copies a peer's snapshot as an empty disk does. */
-void inherit() {
-Births births = node.cluster.births();
-seed = births != null && births.includes(log.group) ? fromParent(births.count()) : node.cluster.partitions.get(partition).stream()
-        .map(peer -> peer.seed).filter(Objects::nonNull).findFirst().orElse(null);
-if (seed != null) {
-found(seed);
-}
-}
+    void inherit() {
+        Births births = node.cluster.births();
+        seed = births != null && births.includes(log.group)
+                ? fromParent(births.count())
+                : node.cluster.partitions.get(partition).stream()
+                        .map(peer -> peer.seed)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+        if (seed != null) {
+            found(seed);
+        }
+    }
 
-private @Nullable Snapshot fromParent(LogCount split) {
-PartitionReplica parent = node.cluster.partitions.get(split.parentOf(partition)).stream().filter(each -> each.node.equals(node)).findAny().orElseThrow();
-Routing all = node.timeline().routing();
-Inheritance left = all.logs(settings) == split.logs() ? parent.state.inheritance(split, all) : null;
-return left == null ? seed : new Snapshot(left.start().encode(), parent.identities.through(left.identitiesThrough()));
-}
+    private @Nullable Snapshot fromParent(LogCount split) {
+        PartitionReplica parent = node.cluster.partitions.get(split.parentOf(partition)).stream()
+                .filter(each -> each.node.equals(node))
+                .findAny()
+                .orElseThrow();
+        Routing all = node.timeline().routing();
+        Inheritance left = all.logs(settings) == split.logs() ? parent.state.inheritance(split, all) : null;
+        return left == null
+                ? seed
+                : new Snapshot(left.start().encode(), parent.identities.through(left.identitiesThrough()));
+    }
 
-/** Replicas keep none, some or all of their parked events, and workers must reach the same commits from each. */
+    /** Replicas keep none, some or all of their parked events, and workers must reach the same commits from each. */
     private PartitionState stateFrom(Checkpoint from) {
         long keptBytes = List.of(0L, 1_000L, Long.MAX_VALUE).get(world.random.nextInt(3));
         return new PartitionState(settings, key, identities, from, List.of(), ParkingRoom.keeping(keptBytes));

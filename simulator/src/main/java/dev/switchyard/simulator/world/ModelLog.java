@@ -98,12 +98,12 @@ public final class ModelLog<S> {
     private final List<Replica<S>> replicas = new ArrayList<>();
     private final List<Bytes> committed = new ArrayList<>();
     private final long firstIndex;
-private @Nullable Reign reign;
+    private @Nullable Reign reign;
     private long term;
 
     /** The observer sees each entry at the moment that it is committed. */
     public ModelLog(GroupId group, World world, long firstIndex, Consumer<Bytes> observer) {
-this.firstIndex = firstIndex;
+        this.firstIndex = firstIndex;
         this.group = group;
         this.world = world;
         this.observer = observer;
@@ -127,10 +127,10 @@ this.firstIndex = firstIndex;
     }
 
     long firstIndex() {
-return firstIndex;
-}
+        return firstIndex;
+    }
 
-long term() {
+    long term() {
         return term;
     }
 

@@ -67,16 +67,16 @@ public abstract class Replica<S> {
     }
 
     /** False in a log that begins with a snapshot, while this replica has none. */
-public final boolean isFounded() {
-return applied >= log.firstIndex() - 1;
-}
+    public final boolean isFounded() {
+        return applied >= log.firstIndex() - 1;
+    }
 
-/** Gives such a replica its first snapshot. */
-protected final void found(S state) {
-load(new Snapshot<>(log.firstIndex() - 1, state), false);
-}
+    /** Gives such a replica its first snapshot. */
+    protected final void found(S state) {
+        load(new Snapshot<>(log.firstIndex() - 1, state), false);
+    }
 
-public final long trimmedIndex() {
+    public final long trimmedIndex() {
         return snapshot == null ? -1 : snapshot.index;
     }
 
@@ -132,7 +132,7 @@ public final long trimmedIndex() {
         long known = log.lastIndex();
         machine.after(world.hopMs() + machine.applyDelayMs, () -> {
             installIfBehind();
-while (isFounded() && applied < known) {
+            while (isFounded() && applied < known) {
                 applied++;
                 apply(applied, log.get(applied));
             }
