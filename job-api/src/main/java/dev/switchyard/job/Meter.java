@@ -1,10 +1,12 @@
 package dev.switchyard.job;
 
 import dev.switchyard.job.internal.Labels;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,18 +16,21 @@ import org.jspecify.annotations.Nullable;
 public final class Meter {
     public static final int MAX_DIMENSIONS = 8;
 
+    private static final String[] NO_DIMENSIONS = {};
+
     private final String name;
     private final Aggregate aggregate;
-    private final SortedMap<String, String> dimensions;
+    /** Each name and then its value, in the order of the names. A job makes a meter for each event, so it is no map. */
+    private final String[] dimensions;
 
-    private Meter(String name, Aggregate aggregate, SortedMap<String, String> dimensions) {
+    private Meter(String name, Aggregate aggregate, String[] dimensions) {
         this.name = name;
         this.aggregate = aggregate;
         this.dimensions = dimensions;
     }
 
     public static Meter of(String name, Aggregate aggregate) {
-        return new Meter(Labels.name("a meter", name), Objects.requireNonNull(aggregate), Collections.emptySortedMap());
+        return new Meter(Labels.name("a meter", name), Objects.requireNonNull(aggregate), NO_DIMENSIONS);
     }
 
     public static Meter sum(String name) {
@@ -59,11 +64,19 @@ public final class Meter {
         if (text == null) {
             return this;
         }
-        SortedMap<String, String> more = new TreeMap<>(dimensions);
-        more.put(dimension, text);
-        if (more.size() > MAX_DIMENSIONS) {
+        int at = 0;
+        while (at < dimensions.length && dimensions[at].compareTo(dimension) < 0) {
+            at += 2;
+        }
+        int after = at < dimensions.length && dimensions[at].equals(dimension) ? at + 2 : at;
+        String[] more = new String[at + 2 + dimensions.length - after];
+        if (more.length > 2 * MAX_DIMENSIONS) {
             throw new IllegalArgumentException("a meter has at most " + MAX_DIMENSIONS + " dimensions");
         }
+        System.arraycopy(dimensions, 0, more, 0, at);
+        more[at] = dimension;
+        more[at + 1] = text;
+        System.arraycopy(dimensions, after, more, at + 2, dimensions.length - after);
         return new Meter(name, aggregate, more);
     }
 
@@ -76,7 +89,16 @@ public final class Meter {
     }
 
     public SortedMap<String, String> dimensions() {
-        return Collections.unmodifiableSortedMap(dimensions);
+        TreeMap<String, String> byName = new TreeMap<>();
+        forEachDimension(byName::put);
+        return Collections.unmodifiableSortedMap(byName);
+    }
+
+    /** Gives each name and its value, in the order of the names. */
+    public void forEachDimension(BiConsumer<String, String> visitor) {
+        for (int at = 0; at < dimensions.length; at += 2) {
+            visitor.accept(dimensions[at], dimensions[at + 1]);
+        }
     }
 
     @Override
@@ -84,16 +106,16 @@ public final class Meter {
         return other instanceof Meter meter
                 && name.equals(meter.name)
                 && aggregate == meter.aggregate
-                && dimensions.equals(meter.dimensions);
+                && Arrays.equals(dimensions, meter.dimensions);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(name, aggregate, dimensions);
+        return Objects.hash(name, aggregate, Arrays.hashCode(dimensions));
     }
 
     @Override
     public String toString() {
-        return name + " " + aggregate + " " + dimensions;
+        return name + " " + aggregate + " " + dimensions();
     }
 }

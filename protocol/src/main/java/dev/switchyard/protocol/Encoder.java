@@ -118,6 +118,23 @@ public final class Encoder {
         return putBytes(Bytes.utf8(text));
     }
 
+    /** Appends text with no length in front, and makes no object if it is ASCII. */
+    public Encoder putUtf8(String text) {
+        int length = text.length();
+        reserve(length);
+        int all = 0;
+        for (int i = 0; i < length; i++) {
+            char letter = text.charAt(i);
+            array[size + i] = (byte) letter;
+            all |= letter;
+        }
+        if (all >= 0x80) {
+            return putRaw(Bytes.utf8(text));
+        }
+        size += length;
+        return this;
+    }
+
     public <T> Encoder putList(Collection<T> items, Consumer<T> writer) {
         putVarint(items.size());
         items.forEach(writer);

@@ -39,7 +39,7 @@ public final class RowCheck {
         for (RowReader row = new RowReader(block); row.next(); ) {
             Aggregate aggregate = requireStorable(row);
             require(isName(row.tenantBytes()) && isName(row.meterBytes()), "a name is empty, too long or not UTF-8");
-            require(row.isPlain() || hasOneSpelling(row), "a row's dimensions or member are garbled");
+            require(row.isPlain() || hasOneSpelling(row, aggregate), "a row's dimensions or member are garbled");
             require(isPossible(aggregate, row.state()), "a row's numbers cannot come from additions");
         }
     }
@@ -67,9 +67,12 @@ public final class RowCheck {
                 };
     }
 
-    private static boolean hasOneSpelling(RowReader row) {
+    private static boolean hasOneSpelling(RowReader row, Aggregate aggregate) {
+        boolean needsMember = aggregate == Aggregate.DISTINCT && row.withoutValue() == 0;
+        if (RowKey.isPlainlySpelled(row.keyBytes(), needsMember)) {
+            return true;
+        }
         RowKey key = row.key();
-        boolean needsMember = key.aggregate() == Aggregate.DISTINCT && row.withoutValue() == 0;
         return (key.member() != null) == needsMember
                 && isSame(key.write(new Encoder()).bytes(), row.keyBytes());
     }

@@ -6,6 +6,7 @@ import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -36,15 +37,11 @@ public record RowKey(
 
     /** Appends the key with no length in front. */
     public Encoder write(Encoder out) {
-        out.putRaw(Bytes.utf8(meter));
-        if (aggregate == Aggregate.SUM && dimensions.isEmpty()) {
-            return out;
-        }
-        out.putByte(END).putByte(CODES.indexOf(aggregate));
-        dimensions.forEach((name, value) ->
-                out.putByte(FIELD).putRaw(Bytes.utf8(name)).putByte(FIELD).putRaw(Bytes.utf8(value)));
-        out.putByte(END);
-        return member == null ? out : out.putRaw(Bytes.utf8(member)).putByte(END);
+        KeyWriter key = new KeyWriter(out);
+        key.begin(meter, aggregate);
+        dimensions.forEach(key::dimension);
+        key.end(member);
+        return out;
     }
 
     /** A tenant and this key, as a row begins. */
@@ -69,6 +66,43 @@ public record RowKey(
         }
         return new RowKey(
                 text(key, key.offset()), aggregate, dimensions, at + 1 < key.end() ? text(key, at + 1) : null);
+    }
+
+    /** A quick test that {@link #write} spells the key so. It knows only ASCII, so a key that fails it may still be right. */
+    static boolean isPlainlySpelled(Bytes key, boolean hasMember) {
+        byte[] text = key.array();
+        int end = key.end();
+        int at = asciiEnd(key, key.offset());
+        if (at == end) {
+            return !hasMember;
+        }
+        if (at + 2 >= end || text[at] != END || (text[at + 1] == 0 && text[at + 2] != FIELD)) {
+            return false;
+        }
+        at += 2;
+        for (int last = at, lastEnd = at; at < end && text[at] == FIELD; ) {
+            int nameEnd = asciiEnd(key, at + 1);
+            if (nameEnd == end
+                    || text[nameEnd] != FIELD
+                    || Arrays.compare(text, last, lastEnd, text, at + 1, nameEnd) >= 0) {
+                return false;
+            }
+            last = at + 1;
+            lastEnd = nameEnd;
+            at = asciiEnd(key, nameEnd + 1);
+        }
+        return at < end
+                && text[at] == END
+                && text[end - 1] == END
+                && (hasMember ? asciiEnd(key, at + 1) : at) == end - 1;
+    }
+
+    private static int asciiEnd(Bytes key, int from) {
+        int at = from;
+        while (at < key.end() && key.array()[at] >= 0) {
+            at++;
+        }
+        return at;
     }
 
     /** Only the last byte matters, so it may also be given a whole series. */

@@ -1,7 +1,7 @@
 package dev.switchyard.core.worker;
 
 import dev.switchyard.core.block.BlockReader;
-import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.KeyWriter;
 import dev.switchyard.core.rows.RowState;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.job.Meter;
@@ -11,6 +11,7 @@ import dev.switchyard.job.internal.Rules;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
 import java.math.BigDecimal;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a job's additions for the event at which a reader stands. */
@@ -20,6 +21,8 @@ final class MeterSink implements Meters {
     private final Amount amount = new Amount();
     private final RowState state = new RowState();
     private final Encoder key = new Encoder();
+    private final KeyWriter keys = new KeyWriter(key);
+    private final BiConsumer<String, String> dimension = keys::dimension;
     private final Encoder series = new Encoder();
     private Tally tally;
     private int newRows;
@@ -55,8 +58,9 @@ final class MeterSink implements Meters {
 
     @Override
     public void add(String meter, @Nullable BigDecimal value) {
-        beginSeries().putString(Labels.name("a meter", meter));
-        addToSeries(state.set(1, checked(value)));
+        key.truncate(0);
+        key.putUtf8(Labels.name("a meter", meter));
+        addToKey(state.set(1, checked(value)));
     }
 
     @Override
@@ -74,19 +78,15 @@ final class MeterSink implements Meters {
     }
 
     private void add(Meter meter, @Nullable String member, RowState added) {
-        RowKey name = new RowKey(meter.name(), meter.aggregate(), meter.dimensions(), member);
         key.truncate(0);
-        beginSeries().putBytes(name.write(key).bytes());
-        addToSeries(added.declared(
-                meter.aggregate() == Aggregate.SUM && meter.dimensions().isEmpty()));
+        keys.begin(meter.name(), meter.aggregate());
+        meter.forEachDimension(dimension);
+        addToKey(added.declared(keys.end(member)));
     }
 
-    private Encoder beginSeries() {
+    private void addToKey(RowState added) {
         series.truncate(0);
-        return series.putBytes(event.tenantBytes());
-    }
-
-    private void addToSeries(RowState added) {
+        series.putBytes(event.tenantBytes()).putBytes(key.array(), 0, key.size());
         int before = tally.byName.size();
         tally.byName.add(series.array(), 0, series.size(), added);
         newRows += tally.byName.size() - before;

@@ -34,10 +34,17 @@ public final class Labels {
 
     /** The text for something that a sender chose. It never throws, since no event may stop a job. */
     public static @Nullable String value(@Nullable Object value) {
-        if (value == null || value instanceof Map || value instanceof Collection) {
-            return null;
+        // Before the interfaces, since a test for one that fails takes a search.
+        if (value instanceof String text) {
+            return fitted(text);
         }
-        String text = value instanceof BigDecimal number ? spell(number) : value.toString();
+        if (value instanceof BigDecimal number) {
+            return fitted(spell(number));
+        }
+        return value == null || value instanceof Map || value instanceof Collection ? null : fitted(value.toString());
+    }
+
+    private static String fitted(String text) {
         return isTooLong(text) || hasLoneSurrogate(text) ? start(text) + "…" + sha256(text) : text;
     }
 
@@ -52,12 +59,10 @@ public final class Labels {
     }
 
     private static boolean hasLoneSurrogate(String text) {
-        for (int at = 0; at < text.length(); ) {
-            int point = text.codePointAt(at);
-            if (isSurrogate(point)) {
-                return true;
+        for (int at = 0; at < text.length(); at++) {
+            if (Character.isSurrogate(text.charAt(at))) {
+                return text.codePoints().anyMatch(Labels::isSurrogate);
             }
-            at += Character.charCount(point);
         }
         return false;
     }
