@@ -47,7 +47,8 @@ final class EntryCache {
 
     /** The entries must be applied. One thread calls it. */
     void forgetThrough(long index) {
-        if (index > forgottenThrough) {
+        // An empty log has no start, and may follow a snapshot at any index.
+        if (index > forgottenThrough && log.getStartIndex() >= 0) {
             forget(Math.max(log.getStartIndex(), forgottenThrough + 1), index);
             forgottenThrough = index;
         }
