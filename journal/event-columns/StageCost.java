@@ -14,9 +14,11 @@ import java.util.*;
 
 /**
  * Nanoseconds an event for each stage of one log, on one thread, without identities' storage, sockets or Raft. Compile it
- * against a build's jars. Arguments: REGULAR, VARYING or BARE; tenants; events a request; events a second.
+ * against a build's jars. To compare builds, run them at once on one core, so that they suffer the same neighbours.
+ * Arguments: REGULAR, VARYING or BARE; tenants; events a request; events a second.
  */
 public final class StageCost {
+    static final java.lang.management.ThreadMXBean CPU = java.lang.management.ManagementFactory.getThreadMXBean();
     static final long NOW_S = 1_800_000_000;
     static final String[] STAGES = {"decode", "check", "judge", "follow", "stock", "data-job"};
 
@@ -55,55 +57,58 @@ public final class StageCost {
         Encoder gathered = new Encoder();
         Batch batch = new Batch(perRequest);
         long nowMs = 0;
-        for (int second = 0; second < 75; second++) {
+        for (int second = 0; second < 45; second++) {
             for (int part = 0; part < 20; part++) {
                 for (int sent = 0; second > 0 && sent < perS / 20; sent += perRequest) {
                     generator.fill(batch, perRequest, timeline.timeS() * 1000 + part * 50);
                     Bytes body = json.write(batch);
-                    long t0 = System.nanoTime();
+                    if (fields == Shape.Fields.BARE) { // As the Java client sends them: without data.
+                        body = Bytes.utf8(new String(body.copy()).replace("\"region\":\"eu-west-1\",", ""));
+                    }
+                    long t0 = CPU.getCurrentThreadCpuTime();
                     Bytes events = CloudEvents.decodeJson(body, 100_000, run).run();
-                    long t1 = System.nanoTime();
+                    long t1 = CPU.getCurrentThreadCpuTime();
                     RestCheck check = new RestCheck();
                     for (EventReader event = new EventReader(events); event.next(); ) {
                         if (check.problem(event) != null) {
                             throw new AssertionError();
                         }
                     }
-                    long t2 = System.nanoTime();
+                    long t2 = CPU.getCurrentThreadCpuTime();
                     ns[0] += t1 - t0;
                     ns[1] += t2 - t1;
                     if (gathered.putRaw(events).size() > 100_000) {
-                        t2 = System.nanoTime();
+                        t2 = CPU.getCurrentThreadCpuTime();
                         leader.submit(gathered.bytes(), timeline.timeS() * 1000, nowMs, verdicts -> {});
-                        ns[2] += System.nanoTime() - t2;
+                        ns[2] += CPU.getCurrentThreadCpuTime() - t2;
                         gathered.truncate(0);
                     }
                 }
                 timeline = part == 19 ? timeline.withTick(timeline.timeS() + 1) : timeline;
                 nowMs += 50;
-                long t0 = System.nanoTime();
+                long t0 = CPU.getCurrentThreadCpuTime();
                 leader.poll(timeline, Cadence.of(0), nowMs);
-                ns[2] += System.nanoTime() - t0;
+                ns[2] += CPU.getCurrentThreadCpuTime() - t0;
                 while (!log.isEmpty()) {
                     Bytes entry = log.remove();
                     long index = state.index() + 1;
                     bytes += entry.length();
                     long[] at = new long[5];
-                    at[0] = System.nanoTime();
+                    at[0] = CPU.getCurrentThreadCpuTime();
                     state.apply(index, entry);
-                    at[1] = System.nanoTime();
+                    at[1] = CPU.getCurrentThreadCpuTime();
                     follower.apply(index, entry);
-                    at[2] = System.nanoTime();
+                    at[2] = CPU.getCurrentThreadCpuTime();
                     workers.get(0).apply(index, entry);
-                    at[3] = System.nanoTime();
+                    at[3] = CPU.getCurrentThreadCpuTime();
                     workers.get(1).apply(index, entry);
-                    at[4] = System.nanoTime();
+                    at[4] = CPU.getCurrentThreadCpuTime();
                     for (int stage = 0; stage < 4; stage++) {
                         ns[2 + stage] += at[stage + 1] - at[stage];
                     }
                 }
             }
-            if (second % 15 == 14) { // The best of five periods between checkpoints.
+            if (second % 15 == 14) { // The best of three periods between checkpoints.
                 Arrays.setAll(best, stage -> Math.min(best[stage], ns[stage]));
                 Arrays.fill(ns, 0);
             }
@@ -112,6 +117,6 @@ public final class StageCost {
         for (int stage = 0; stage < STAGES.length; stage++) {
             line.append(" ").append(STAGES[stage]).append(" ").append(best[stage] / 15 / perS);
         }
-        System.out.printf("%s, %.1f bytes%n", line, bytes / 74.0 / perS);
+        System.out.printf("%s, %.1f bytes%n", line, bytes / 44.0 / perS);
     }
 }
