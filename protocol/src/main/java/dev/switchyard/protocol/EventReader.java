@@ -220,10 +220,6 @@ public final class EventReader {
         return EventFormat.idText(array, idOffset, idLength, hasPackedId());
     }
 
-    public int meterLength() {
-        return meterLength;
-    }
-
     public int restOffset() {
         return restOffset;
     }

@@ -34,7 +34,6 @@ public final class BlockWriter {
         for (int from = 0; from < run.count(); from += PREFETCH) {
             int until = Math.min(run.count(), from + PREFETCH);
             series.prefetch(run.seriesHashes, from, until);
-            sources.prefetch(run.sourceHashes, from, until);
             for (int event = from; event < until; event++) {
                 if (run.buckets[event] != ScannedRun.INVALID) {
                     number(run, event);

@@ -54,8 +54,7 @@ final class ColumnWriter {
         }
         for (int i = 0; i < count; i++) {
             int event = chosen[i];
-            int sender = run.sources[event] * 31 + run.meterHints[event];
-            rests.add(run.array, run.restOffsets[event], run.starts[event + 1] - run.restOffsets[event], sender);
+            rests.add(run.array, run.restOffsets[event], run.starts[event + 1] - run.restOffsets[event]);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +27,11 @@ final class RestWriter {
     /** Of all shapes together, since each has buffers. */
     private static final int MAX_FIELDS = 8192;
 
-    private static final int GUESSES = 1 << 14;
+    private static final int MAX_RECENT = 16;
 
     private final NumberColumn numbers = new NumberColumn();
     private final Shape whole = new Shape(Shape.WHOLE, Bytes.of(new byte[] {Shape.HOLE}));
-    private final List<Shape> shapes = new ArrayList<>();
+    private final List<Shape> recent = new ArrayList<>();
     private final Map<String, Shape> byText = new HashMap<>();
     private final Encoder defined = new Encoder();
     private final CommonWords words = new CommonWords();
@@ -38,15 +39,12 @@ final class RestWriter {
     private final Encoder scratch = new Encoder();
     private List<Shape> used = new ArrayList<>();
     private List<Shape> usedBefore = List.of();
-    /** Which shape each sender had last. It is not needed while all have one. */
-    private char @Nullable [] guesses;
 
     private int fields;
     private int bytes;
 
-    /** @param sender a hash of what usually decides the shape */
-    void add(byte[] json, int from, int length, int sender) {
-        Shape shape = length == 0 ? null : shapeOf(json, from, from + length, sender & (GUESSES - 1));
+    void add(byte[] json, int from, int length) {
+        Shape shape = length == 0 ? null : shapeOf(json, from, from + length);
         if (shape == null) {
             addWhole(json, from, length);
             return;
@@ -75,18 +73,22 @@ final class RestWriter {
         }
     }
 
-    private @Nullable Shape shapeOf(byte[] json, int from, int end, int sender) {
-        if (!shapes.isEmpty()) {
-            Shape guess = shapes.get(guesses == null ? 0 : guesses[sender]);
-            if (guess.fits(json, from, end, spans.bounds)) {
-                return guess;
+    /** A wrong shape mostly fails at its first key. The common ones drift to the front. */
+    private @Nullable Shape shapeOf(byte[] json, int from, int end) {
+        for (int i = 0; i < recent.size(); i++) {
+            Shape shape = recent.get(i);
+            if (shape.fits(json, from, end, spans.bounds)) {
+                if (i > 0) {
+                    Collections.swap(recent, i, i - 1);
+                }
+                return shape;
             }
         }
         Shape shape = spans.cut(json, from, end) ? findOrDefine(json, from, end) : null;
-        // Blocks that stand alone are many and small, and would not earn the table back.
-        if (shape != null && (guesses != null || numbers.size() > GUESSES / 256)) {
-            guesses = guesses == null ? new char[GUESSES] : guesses;
-            guesses[sender] = (char) (shape.number - Shape.FIRST_DEFINED);
+        if (shape != null && recent.size() == MAX_RECENT) {
+            recent.set(MAX_RECENT - 1, shape);
+        } else if (shape != null) {
+            recent.add(shape);
         }
         return shape;
     }
@@ -104,7 +106,7 @@ final class RestWriter {
         }
         String key = new String(text.array(), 0, text.length(), ISO_8859_1);
         Shape shape = byText.get(key);
-        if (shape == null && shapes.size() < MAX_SHAPES && fields < MAX_FIELDS) {
+        if (shape == null && byText.size() < MAX_SHAPES && fields < MAX_FIELDS) {
             shape = define(key, text);
         }
         // Bytes that are no JSON could have a hole in a key.
@@ -112,8 +114,7 @@ final class RestWriter {
     }
 
     private Shape define(String key, Bytes text) {
-        Shape shape = new Shape(Shape.FIRST_DEFINED + shapes.size(), text);
-        shapes.add(shape);
+        Shape shape = new Shape(Shape.FIRST_DEFINED + byText.size(), text);
         byText.put(key, shape);
         defined.putBytes(text);
         fields += shape.fields.length;
@@ -156,10 +157,9 @@ final class RestWriter {
     }
 
     void renumber() {
-        shapes.clear();
+        recent.clear();
         byText.clear();
         words.clear();
-        guesses = null;
         fields = 0;
     }
 }

@@ -23,8 +23,6 @@ public final class ScannedRun {
     int[] restOffsets = {};
     /** Where each event starts, and then where the last ends. A rest is the end of its event. */
     int[] starts = {0};
-    /** Cheap hashes of the meters. */
-    int[] meterHints = {};
 
     // {@link BlockWriter#number} sets these, unless the bucket is invalid already.
     int[] buckets = {};
@@ -65,7 +63,6 @@ public final class ScannedRun {
         scales[i] = ColumnWriter.scaleOf(event.value());
         digits[i] = event.value().unscaled();
         restOffsets[i] = event.restOffset();
-        meterHints[i] = event.meterLength() * 257 + array[event.sourceKeyOffset() - 1];
         buckets[i] = event.hasValidValueAndRest() ? 0 : INVALID;
     }
 
@@ -95,7 +92,6 @@ public final class ScannedRun {
         scales = Arrays.copyOf(scales, size);
         digits = Arrays.copyOf(digits, size);
         restOffsets = Arrays.copyOf(restOffsets, size);
-        meterHints = Arrays.copyOf(meterHints, size);
         buckets = Arrays.copyOf(buckets, size);
         series = new int[size];
         sources = new int[size];

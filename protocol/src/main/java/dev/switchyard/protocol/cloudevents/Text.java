@@ -9,9 +9,6 @@ import java.util.Arrays;
 /** A stretch of UTF-8 that is pointed at other bytes again and again, so that reading an event allocates nothing. */
 final class Text {
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
-    /** So that a short text is copied and compared by whole words. */
-    private static final int SLACK_BYTES = 32;
-
     private static final int MAX_QUOTED_CHARS = 60;
 
     byte[] array = Bytes.EMPTY.array();
@@ -21,7 +18,7 @@ final class Text {
     static Text of(String text) {
         byte[] utf8 = text.getBytes(UTF_8);
         Text result = new Text();
-        result.set(Arrays.copyOf(utf8, utf8.length + SLACK_BYTES), 0, utf8.length);
+        result.set(Arrays.copyOf(utf8, utf8.length + Long.BYTES), 0, utf8.length);
         return result;
     }
 
