@@ -28,6 +28,7 @@ written before any code.
 | | [Guarded sealing](guarded-sealing.md) | How does a bad version never reach an invoice, and what does that cost? |
 | | [Lanes and cursors](lanes-and-cursors.md) | How does a shadow or a standby never hold a window up? |
 | Events | [CloudEvents decoder](cloudevents-decoder.md) | Jackson, or a scanner of our own? |
+| | [Event columns](event-columns.md) | In what form does an event go from JSON to the log and to a job? |
 | | [Misread input](misread-input.md) | Where is an amount looked for, and where are a client's bytes judged? |
 | | [Parked events](parked-events.md) | How do events from fast clocks take bounded memory? |
 | | [Refusals](refusals.md) | How does a refused event outlive the node that refused it? |

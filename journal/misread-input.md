@@ -22,7 +22,7 @@ disagreed because each had a branch of its own. The stencils needed no new check
 | --- | --- |
 | In the client | A node would still trust whoever has a token, and an old or hand-made batch gets through. |
 | In `Admission` | Every HTTP event would be parsed a second time, on the partition's one thread. |
-| **At the client port** | 15 ns an event without `data`, and 220 ns with four fields (the best of 3,000 passes over 2,000 events, on a busy machine). Nothing for HTTP. |
+| **At the client port** | 15 ns an event without `data`, and 220 ns with four fields (the best of 3,000 passes over 2,000 events, on a busy machine). Stencils later cut the 220 to a third. Nothing for HTTP. |
 
 The check is the HTTP parser itself, run over `rest`. A seeded test damages `data` and requires the same answer by both ways.
 An event that fails is replaced by one without names, so the partition refuses it in its place and its counters stay right.

@@ -11,8 +11,6 @@ import java.util.function.Consumer;
 public final class Encoder {
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private static final int SHORT_BYTES = 32;
-
     private byte[] array;
     private int size;
 
@@ -76,24 +74,10 @@ public final class Encoder {
 
     /** Appends bytes with no length in front. */
     public Encoder putRaw(byte[] source, int offset, int length) {
-        if (length <= SHORT_BYTES && offset <= source.length - SHORT_BYTES && size <= array.length - SHORT_BYTES) {
-            copyShort(source, offset);
-        } else {
-            reserve(length);
-            System.arraycopy(source, offset, array, size, length);
-        }
+        reserve(length);
+        System.arraycopy(source, offset, array, size, length);
         size += length;
         return this;
-    }
-
-    /** Copies too much, and so has no branch on a length that differs from one event to the next. */
-    private void copyShort(byte[] source, int offset) {
-        byte[] into = array;
-        int at = size;
-        LONG.set(into, at, (long) LONG.get(source, offset));
-        LONG.set(into, at + 8, (long) LONG.get(source, offset + 8));
-        LONG.set(into, at + 16, (long) LONG.get(source, offset + 16));
-        LONG.set(into, at + 24, (long) LONG.get(source, offset + 24));
     }
 
     public Encoder putRaw(Bytes bytes) {
@@ -101,13 +85,7 @@ public final class Encoder {
     }
 
     public Encoder putBytes(byte[] source, int offset, int length) {
-        if (length <= SHORT_BYTES && offset <= source.length - SHORT_BYTES && size < array.length - SHORT_BYTES) {
-            array[size++] = (byte) length;
-            copyShort(source, offset);
-            size += length;
-            return this;
-        }
-        return putVarint(length).putRaw(source, offset, length);
+        return (length < 0x80 ? putByte(length) : putVarint(length)).putRaw(source, offset, length);
     }
 
     public Encoder putBytes(Bytes bytes) {

@@ -263,6 +263,10 @@ public final class Node implements AutoCloseable {
                 "How much log the slowest version keeps from being trimmed.",
                 partitions::heldS);
         metrics.gauge(
+                "switchyard_parked_bytes",
+                "Accepted events that wait for their windows to open.",
+                partitions::parkedBytes);
+        metrics.gauge(
                 "switchyard_identities",
                 "Identities that lateness keeps in this node's memory.",
                 () -> partitions.identities(IdentityCounts::needed));
