@@ -28,5 +28,9 @@ public enum Fault {
     /** Every write that would extend a file fails. */
     FULL_DISK,
     /** One node's clock is 90 s off, also while another is down. */
-    CLOCK_SKEW
+    CLOCK_SKEW,
+    /** A sender makes 300,000 rows in one window. */
+    HOSTILE_TENANT,
+    /** Readers ask one node for such a window, and do not read the replies. */
+    STALLED_READERS
 }

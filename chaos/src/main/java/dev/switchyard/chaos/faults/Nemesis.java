@@ -4,6 +4,7 @@ import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Status;
@@ -26,6 +27,7 @@ import java.util.function.Predicate;
 /** Inflicts one fault after another, each at a ramp step or window boundary, and mostly on a node that leads. */
 public final class Nemesis {
     private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
+    private static final Duration STALL = Duration.ofSeconds(12);
     private static final long LONG_FREEZE_MS = 70_000;
     private static final long MAX_AIM_MS = 10_000;
     private static final long POLL_MS = 250;
@@ -37,19 +39,22 @@ public final class Nemesis {
     private final Machines machines;
     private final Wires wires;
     private final Disks disks;
+    private final BadUsers badUsers;
     private final ClusterApi api;
     private final History history;
     private final LongSupplier nextEdgeS;
     private final SplittableRandom random;
 
-    public Nemesis(Machines machines, Wires wires, ClusterApi api, History history, LongSupplier nextEdgeS, long seed) {
+    public Nemesis(
+            Machines machines, Wires wires, Endpoints endpoints, History history, LongSupplier nextEdgeS, long seed) {
         this.machines = machines;
         this.wires = wires;
-        this.api = api.withPatience(Duration.ZERO).withTimeout(Duration.ofSeconds(5));
+        api = new ClusterApi(endpoints).withPatience(Duration.ZERO).withTimeout(Duration.ofSeconds(5));
         this.history = history;
         this.nextEdgeS = nextEdgeS;
         random = new SplittableRandom(seed);
         disks = new Disks(machines, random.split());
+        badUsers = new BadUsers(endpoints, new SplittableRandom(seed));
     }
 
     /** Inflicts each kind once, in a seeded order, and goes on for the duration. It stops early if the cluster does not heal. */
@@ -124,6 +129,8 @@ public final class Nemesis {
                     disks.setFull(node, false);
                 };
             case CLOCK_SKEW -> () -> skew(node, other);
+            case HOSTILE_TENANT -> badUsers::flood;
+            case STALLED_READERS -> () -> badUsers.stall(node, badUsers.flood(), STALL);
         };
         action.run();
     }
