@@ -26,8 +26,13 @@ public final class Disk {
 
     private Disk() {}
 
+    /** Work that may use the disk. */
+    public interface Step {
+        void run() throws IOException;
+    }
+
     /** Forces a file's contents, or a folder's names, to the disk. */
-    static void sync(Path path) throws IOException {
+    public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
@@ -55,13 +60,13 @@ public final class Disk {
     }
 
     /** Stores a value as one line of format and checksum, and one of JSON. */
-    static void writeRecord(Path file, Object value) throws IOException {
+    public static void writeRecord(Path file, Object value) throws IOException {
         String json = new String(Json.encode(value).copy(), UTF_8);
         replace(file, Bytes.of((headingOf(FORMAT, json) + "\n" + json).getBytes(UTF_8)));
     }
 
     /** Null if the file is missing or damaged. */
-    static <T> @Nullable T readRecord(Path file, Class<T> type) throws IOException {
+    public static <T> @Nullable T readRecord(Path file, Class<T> type) throws IOException {
         if (!Files.exists(file)) {
             return null;
         }
@@ -78,7 +83,7 @@ public final class Disk {
     }
 
     /** Writes a record again if it has an earlier format. */
-    static void upgradeRecord(Path file, Object value) throws IOException {
+    public static void upgradeRecord(Path file, Object value) throws IOException {
         if (!Files.readString(file).startsWith("format " + FORMAT + " ")) {
             writeRecord(file, value);
         }
@@ -96,12 +101,12 @@ public final class Disk {
         }
     }
 
-    static void delete(Path path) throws IOException {
+    public static void delete(Path path) throws IOException {
         FileUtils.deleteFully(path);
     }
 
     /** Deletes a folder in which another thread may still be making files. Once it is renamed, they fail. */
-    static void discard(Path folder) throws IOException {
+    public static void discard(Path folder) throws IOException {
         Path discarded = folder.resolveSibling("discarded");
         delete(discarded);
         try {

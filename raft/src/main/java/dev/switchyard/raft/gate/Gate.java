@@ -1,0 +1,107 @@
+package dev.switchyard.raft.gate;
+
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Keeps a replica whose disk may be old or empty from undoing what it once promised.
+ *
+ * <p>Every start is suspect, unless its {@link Promises} clear it. Until all other members have reported, the replica does not vote, stand or take entries.
+ * Their reports then form a floor. Any term in which it may have voted is at most the highest that they report, and any
+ * committed entry that it held is also in the best of their logs. So it refuses those terms, and any log that is worse.
+ */
+public final class Gate {
+    private final ReplicaId self;
+    private boolean open;
+    private boolean declaredCurrent;
+    private long floorTerm;
+    private Position floor = Position.START;
+    private boolean caughtUp;
+    private List<String> waitingFor;
+
+    public Gate(ReplicaId self, List<ReplicaId> members) {
+        this.self = self;
+        waitingFor = ReplicaId.nodesOf(
+                members.stream().filter(id -> !id.equals(self)).toList());
+    }
+
+    /** Takes the answers to one round of questions, all asked since this start, together with the replica's own. */
+    public synchronized void weigh(List<Report> reports) {
+        List<ReplicaId> members = Report.newest(reports).map(Report::members).orElse(List.of());
+        if (caughtUp || members.isEmpty()) {
+            return;
+        }
+        List<Report> heard = reports.stream()
+                .filter(report -> report.replica() != null && members.contains(report.replica()))
+                .toList();
+        List<ReplicaId> silent = members.stream()
+                .filter(id -> !id.equals(self) && heard.stream().noneMatch(report -> id.equals(report.replica())))
+                .toList();
+        if (!silent.isEmpty() && !declaredCurrent) {
+            waitingFor = open ? List.of() : ReplicaId.nodesOf(silent);
+            return;
+        }
+        if (!open) {
+            floorTerm = reports.stream().mapToLong(Report::term).max().orElse(0);
+        }
+        // Replaced, not raised: an earlier floor may name an entry that was never committed and has since been lost.
+        floor = heard.stream().map(Report::last).max(Comparator.naturalOrder()).orElse(Position.START);
+        open = true;
+        waitingFor = List.of();
+    }
+
+    /** Once its own log reaches the floor, Raft's rule for votes is at least as strict, and the questions can stop. */
+    public synchronized void noteOwnLog(Position last) {
+        if (open && last.compareTo(floor) >= 0) {
+            caughtUp = true;
+            floor = Position.START;
+        }
+    }
+
+    /** For an id that no configuration has named yet, and that so has promised nothing. */
+    public synchronized void openForNewcomer() {
+        open = true;
+        waitingFor = List.of();
+    }
+
+    /** For a disk that is known to hold all that it acknowledged, up to this term. */
+    synchronized void openOnProof(long term) {
+        if (!open) {
+            floorTerm = term;
+            openForNewcomer();
+        }
+    }
+
+    /** Lets a round count although some peers are silent. */
+    public synchronized void declareCurrent() {
+        declaredCurrent = true;
+    }
+
+    /** Whether this replica may vote for, or be, a candidate for that term with that log. */
+    public synchronized boolean admitsCandidate(long term, Position last) {
+        return open && term > floorTerm && last.compareTo(floor) >= 0;
+    }
+
+    public synchronized boolean admitsLeader(long term) {
+        return open && term >= floorTerm;
+    }
+
+    public synchronized boolean isOpen() {
+        return open;
+    }
+
+    public synchronized boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    public synchronized long floorTerm() {
+        return floorTerm;
+    }
+
+    public synchronized List<String> waitingFor() {
+        return waitingFor;
+    }
+}

@@ -1,0 +1,283 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.raft.message.AppendReply;
+import dev.switchyard.raft.message.AppendRequest;
+import dev.switchyard.raft.message.Manifest;
+import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.ReplicaId;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Keeps one follower's log equal to its leader's. Unlike Ratis's own appenders it has no thread: whoever appends, or
+ * receives a reply, sends what is next. One request with entries is out at a time, so a busy follower gets larger ones.
+ * The host's tick sends heartbeats, so those for one node leave together.
+ */
+final class Appender extends LogAppenderBase {
+    private static final int REQUEST_BYTES = 4 << 20;
+    private static final long QUIET_NS = TimeUnit.MILLISECONDS.toNanos(RatisSettings.TICK_MS * 4L / 5);
+
+    private final Engine engine;
+    private final HostContext host;
+    private final FollowerInfo follower;
+    private final ReplicaId followerId;
+
+    private final long term;
+    private volatile boolean running;
+
+    /** Whether it is unknown where the follower's log matches ours, so that entries would likely be wasted. */
+    private boolean probing;
+
+    private boolean sendingEntries;
+    private int openHeartbeats;
+    private long lastSentNs;
+
+    Appender(Engine engine, RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        super(division, leader, follower);
+        this.engine = engine;
+        this.follower = follower;
+        host = engine.replica().host();
+        followerId = ReplicaId.of(follower.getId());
+        term = division.getInfo().getCurrentTerm();
+    }
+
+    @Override
+    public void start() {
+        running = true;
+        // Ratis waits for this before it admits a newcomer. Here a follower gets a snapshot only if it needs one.
+        follower.setAttemptedToInstallSnapshot();
+        follower.updateLastRpcResponseTime();
+        engine.appenders().add(this);
+        notifyLogAppender();
+    }
+
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        running = false;
+        engine.appenders().remove(this);
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
+    }
+
+    @Override
+    public boolean isRunning() {
+        return running && getRaftLog().isOpened();
+    }
+
+    ReplicaId followerId() {
+        return followerId;
+    }
+
+    boolean isAnswering() {
+        return follower.getLastRpcResponseTime().elapsedTimeMs() < RatisSettings.QUORUM_SILENCE_MS;
+    }
+
+    /** Asks now. A follower without a higher term has promised no later leader anything. */
+    CompletableFuture<Boolean> isFollowedIn(long leaderTerm) {
+        if (!isRunning() || term != leaderTerm) {
+            return CompletableFuture.completedFuture(false);
+        }
+        Encoder question = new Encoder(48).putSigned(engine.replica().group().value());
+        question.putString(followerId.node()).putVarint(followerId.since());
+        return host.peers()
+                .call(followerId.node(), Peers.TERM, Peers.PROMPT, question.bytes())
+                .handle((reply, failure) -> failure == null && new Decoder(reply).getVarint() <= term);
+    }
+
+    synchronized void tick() {
+        if (!isRunning()) {
+            return;
+        }
+        if (System.nanoTime() - lastSentNs > QUIET_NS) {
+            triggerHeartbeat();
+        }
+        if (getLeaderState().isFollowerBootstrapping(follower)) {
+            // Makes the leader review the newcomer. By itself it gives up on a dead one only when the group is idle.
+            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+    }
+
+    @Override
+    public synchronized void triggerHeartbeat() {
+        if (!isRunning() || openHeartbeats > Peers.PROMPT.toMillis() / RatisSettings.TICK_MS) {
+            return;
+        }
+        heartbeat();
+    }
+
+    private void heartbeat() {
+        if (!sendingEntries && !isInLog(follower.getNextIndex())) {
+            // The follower holds our snapshot only if it has the entry that the snapshot ends with.
+            follower.setNextIndex(engine.snapshots().last().index() + 1);
+            probing = true;
+        }
+        openHeartbeats++;
+        send(follower.getNextIndex(), List.of());
+    }
+
+    @Override
+    public synchronized void notifyLogAppender() {
+        long next = follower.getNextIndex();
+        if (probing || sendingEntries || !isRunning() || next >= getRaftLog().getNextIndex() || !isInLog(next)) {
+            return;
+        }
+        sendingEntries = true;
+        if (next > getRaftLog().getLastCommittedIndex() || engine.isCached(next)) {
+            sendEntries(next);
+        } else {
+            host.workers().execute(() -> host.bulk().catchUp(followerId.node(), () -> sendEntries(next)));
+        }
+    }
+
+    private boolean isInLog(long next) {
+        long start = getRaftLog().getStartIndex();
+        boolean held =
+                (start >= 0 && next >= start) || engine.stored().archive().find(next) != null;
+        return next > engine.snapshots().last().index() || (held && (next == 0 || engine.positionOf(next - 1) != null));
+    }
+
+    private CompletableFuture<?> sendEntries(long next) {
+        try {
+            List<LogEntryProto> entries = engine.entries(next, getRaftLog().getNextIndex() - 1, REQUEST_BYTES);
+            return send(next, entries);
+        } catch (IOException | RuntimeException trimmedOrClosed) {
+            onFailure(true);
+            return CompletableFuture.completedFuture(null);
+        }
+    }
+
+    private synchronized CompletableFuture<?> send(long next, List<LogEntryProto> entries) {
+        Position previous = engine.positionOf(next - 1);
+        // Ratis takes a missing predecessor to be entry 0, and would commit one entry more than it has compared.
+        long commit =
+                Math.min(getRaftLog().getLastCommittedIndex(), previous == null ? entries.size() - 1 : Long.MAX_VALUE);
+        boolean hasEntries = !entries.isEmpty();
+        // Checked after the log was read: a deposed leader's log may already hold its successor's entries.
+        if (!running || (previous == null && next > 0)) {
+            onFailure(hasEntries);
+            return CompletableFuture.completedFuture(null);
+        }
+        RatisReplica self = engine.replica();
+        boolean newcomer = getLeaderState().isFollowerBootstrapping(follower);
+        var request = new AppendRequest(
+                self.group(), self.id(), followerId, term, commit, previous, newcomer, engine.hasLaggards(), entries);
+        lastSentNs = System.nanoTime();
+        return host.peers()
+                .call(followerId.node(), Peers.APPEND, hasEntries ? Peers.PATIENT : Peers.PROMPT, request.encode())
+                .thenApply(AppendReply::decode)
+                .whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                        onReply(next, entries.size(), reply);
+                    } else {
+                        onFailure(hasEntries);
+                    }
+                });
+    }
+
+    private synchronized void onFailure(boolean hadEntries) {
+        settle(hadEntries);
+        probing = true;
+    }
+
+    private void settle(boolean hadEntries) {
+        if (hadEntries) {
+            sendingEntries = false;
+        } else {
+            openHeartbeats--;
+        }
+    }
+
+    private synchronized void onReply(long first, int count, AppendReply reply) {
+        settle(count > 0);
+        if (!isRunning()) {
+            return;
+        }
+        if (reply.result() == AppendResult.NOT_LEADER) {
+            // On another thread, since it takes Ratis's lock, whose holders call into this class.
+            host.workers().execute(() -> onFollowerTerm(reply.term()));
+            return;
+        }
+        follower.updateLastRpcResponseTime();
+        if (sendingEntries || first != follower.getNextIndex()) {
+            return; // A heartbeat that entries have overtaken.
+        }
+        if (reply.result() == AppendResult.SUCCESS) {
+            onMatch(first, count, reply.commit());
+        } else {
+            onMismatch(first, reply);
+        }
+    }
+
+    private void onMatch(long first, int count, long followerCommit) {
+        probing = false;
+        follower.setNextIndex(first + count);
+        Position matched = count > 0 ? engine.positionOf(first + count - 1) : null;
+        if (matched != null) {
+            engine.replica().promises().noteEntry(matched);
+        }
+        // A heartbeat shows that the logs match, but not how much the follower has synced.
+        if (follower.updateMatchIndex(count > 0 ? first + count - 1 : Math.min(first - 1, followerCommit))
+                && isNews()) {
+            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+        notifyLogAppender();
+    }
+
+    /**
+     * Whether the match index is worth waking Ratis's leader thread for. It commits only what this replica has synced,
+     * and looks again after each sync.
+     */
+    private boolean isNews() {
+        return Math.min(follower.getMatchIndex(), getRaftLog().getFlushIndex())
+                        > getRaftLog().getLastCommittedIndex()
+                || getLeaderState().isFollowerBootstrapping(follower)
+                || engine.isHandingOver();
+    }
+
+    private void onMismatch(long first, AppendReply reply) {
+        long next = Math.min(
+                Math.max(reply.nextIndex(), reply.commit() + 1), getRaftLog().getNextIndex());
+        if (next <= follower.getMatchIndex()) {
+            // It has lost entries that it once held. This is Ratis's only way to lower a match index.
+            follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        }
+        follower.setNextIndex(next);
+        probing = true;
+        Manifest snapshot = engine.snapshots().latest();
+        if (!isInLog(next) && snapshot != null) {
+            var offer = new Peers.SnapshotOffer(engine.replica().group(), followerId, host.node(), snapshot);
+            host.peers().call(followerId.node(), Peers.OFFER_SNAPSHOT, Peers.PROMPT, Json.encode(offer));
+        } else if (next != first) {
+            triggerHeartbeat();
+        }
+    }
+
+    @Override
+    public void run() {
+        throw new UnsupportedOperationException("this appender has no thread");
+    }
+
+    @Override
+    public long getCallId() {
+        return 0;
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return Comparator.naturalOrder();
+    }
+}

@@ -1,0 +1,219 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.raft.gate.Gate;
+import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
+import dev.switchyard.raft.message.Wire;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that Ratis makes itself, which are those of elections. {@link Appender} sends all else. */
+record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
+    private static final int LOOK_EVERY_MS = 40;
+
+    /** The gate's answer to a request for a vote, in either direction; null if Raft's own rules may decide. */
+    static @Nullable RequestVoteReplyProto refusal(Gate gate, RequestVoteRequestProto request) {
+        // A pre-vote names the candidate's current term, not the one that it would stand in.
+        long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+        if (gate.admitsCandidate(term, Position.of(TermIndex.valueOf(request.getCandidateLastEntry())))) {
+            return null;
+        }
+        RaftRpcRequestProto header = request.getServerRequest();
+        // The term lets a candidate from an old disk catch up with the terms that are used.
+        return RequestVoteReplyProto.newBuilder()
+                .setTerm(gate.floorTerm())
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(header.getRequestorId())
+                        .setReplyId(header.getReplyId())
+                        .setRaftGroupId(header.getRaftGroupId()))
+                .build();
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        if (request.getPreVote()) {
+            waitWhile(replica::yieldsFirstElection);
+        }
+        RequestVoteReplyProto refusal = refusal(replica.gate(), request);
+        if (refusal != null) {
+            return refusal;
+        }
+        if (request.getPreVote()) {
+            List<Report> reports = awaitSignOfLife(request.getServerRequest());
+            waitWhile(() -> reports.stream().anyMatch(this::yieldsTo));
+        }
+        if (!request.getPreVote()) {
+            replica.promises().noteTerm(request.getCandidateTerm());
+        }
+        RequestVoteReplyProto reply = askForVote(request);
+        while (mayRelent(request, reply, replica.running().inbound().silentMs())) {
+            awaitBriefly(new CompletableFuture<>());
+            reply = askForVote(request);
+        }
+        // A removed replica ends through its tombstone, not on one peer's word. And Ratis would discard the vote of an
+        // empty log, which the gate has made safe, and which the only replica with data may need.
+        return reply.toBuilder().setShouldShutdown(false).clearLastEntry().build();
+    }
+
+    private RequestVoteReplyProto askForVote(RequestVoteRequestProto request) throws IOException {
+        return Wire.decode(
+                RequestVoteReplyProto.parser(), ask(request.getServerRequest(), Peers.VOTE, Wire.encode(request)));
+    }
+
+    /**
+     * A follower that heard the lost leader a moment later refuses at first, and then leaves the election to this
+     * candidate. Ratis would not ask it again for a whole round.
+     */
+    static boolean mayRelent(RequestVoteRequestProto request, RequestVoteReplyProto reply, long silentMs) {
+        return request.getPreVote()
+                && !reply.getServerReply().getSuccess()
+                && reply.getTerm() == request.getCandidateTerm()
+                && TermIndex.valueOf(reply.getLastEntry()).compareTo(TermIndex.valueOf(request.getCandidateLastEntry()))
+                        <= 0
+                && silentMs < RatisSettings.RIVAL_PATIENCE_MS;
+    }
+
+    /**
+     * Granting a pre-vote restarts a follower's election timer. So a replica that can send but hears nothing would keep
+     * the others from standing, if it asked without having heard from them.
+     */
+    private List<Report> awaitSignOfLife(RaftRpcRequestProto header) throws IOException {
+        return Json.decode(
+                        ask(header, Peers.REPORT, Json.encode(new Peers.Question(replica.group()))),
+                        Peers.Reports.class)
+                .reports();
+    }
+
+    private boolean yieldsTo(Report peer) {
+        Engine engine = replica.running();
+        return engine.inbound().silentMs() < RatisSettings.RIVAL_PATIENCE_MS
+                && goesFirst(replica.group(), peer, engine.report());
+    }
+
+    /**
+     * Two followers lose their leader at the same moment, and if both stood they would split the vote. With equal logs, the
+     * one whose node is not loading gets a head start, then the heir, and otherwise a lot that both can draw decides.
+     */
+    static boolean goesFirst(GroupId group, Report peer, Report own) {
+        Comparator<Report> order = Comparator.comparing(Report::unprepared)
+                .thenComparing(Report::busy)
+                .thenComparing(report -> !report.heir())
+                .thenComparingLong(report -> lotOf(group, report));
+        return peer.replica() != null && peer.last().equals(own.last()) && order.compare(peer, own) < 0;
+    }
+
+    private static long lotOf(GroupId group, Report report) {
+        return new SplittableRandom(((long) group.value() << 32)
+                        + String.valueOf(report.replica()).hashCode())
+                .nextLong();
+    }
+
+    private static String nodeOf(RaftRpcRequestProto header) {
+        return ReplicaId.parse(header.getReplyId().toStringUtf8()).node();
+    }
+
+    /** Ratis interrupts this at the end of its round. Failing instead would make it start twice as many threads. */
+    private void waitWhile(BooleanSupplier yielding) throws IOException {
+        CompletableFuture<Void> never = new CompletableFuture<>();
+        while (yielding.getAsBoolean()) {
+            awaitBriefly(never);
+        }
+    }
+
+    private Bytes ask(RaftRpcRequestProto header, int method, Bytes request) throws IOException {
+        String node = nodeOf(header);
+        CompletableFuture<Bytes> reply = replica.host().peers().call(node, method, Peers.PROMPT, request);
+        while (!reply.isDone()) {
+            awaitBriefly(reply);
+        }
+        return IOUtils.getFromFuture(reply, () -> node);
+    }
+
+    /**
+     * A candidate that grants a rival's vote answers only once its own round has ended, and Ratis ends a round early only
+     * when one of its calls returns. So no call may go on waiting, least of all for a frozen leader.
+     */
+    private void awaitBriefly(CompletableFuture<?> future) throws IOException {
+        try {
+            future.get(LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("the round is over", e);
+        } catch (ExecutionException | TimeoutException pendingOrFailed) {
+            if (replica.isFollower()) {
+                throw new IOException("this replica no longer stands", pendingOrFailed);
+            }
+        }
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        String node = nodeOf(request.getServerRequest());
+        var reply = replica.host().peers().call(node, Peers.STAND, Peers.PROMPT, Wire.encode(request));
+        return Wire.decode(StartLeaderElectionReplyProto.parser(), IOUtils.getFromFuture(reply, () -> node));
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+        throw new UnsupportedOperationException("Appender sends entries");
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+        throw new UnsupportedOperationException("followers pull snapshots");
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return type;
+    }
+
+    @Override
+    public @Nullable InetSocketAddress getInetSocketAddress() {
+        return null;
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+}

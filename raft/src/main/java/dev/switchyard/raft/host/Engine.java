@@ -1,0 +1,388 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.raft.internals.ApplierSignal;
+import dev.switchyard.raft.internals.RatisInternals;
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
+import dev.switchyard.raft.message.Wire;
+import dev.switchyard.raft.store.LogArchive;
+import dev.switchyard.raft.store.LogFile;
+import dev.switchyard.raft.store.ReplicaFolder;
+import dev.switchyard.raft.store.Snapshots;
+import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcException.Kind;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.JavaUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of Ratis over a replica's files. Each replica has a Ratis server to itself, since a server has a single id.
+ * Installing a snapshot or repairing the log ends the run and starts another.
+ */
+final class Engine implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
+    private final RatisReplica replica;
+    private final Snapshots snapshots;
+    private final StoredLog stored;
+    private final ArchiveKeeper archiveKeeper;
+    private final RatisMachine machine;
+    private final Set<Appender> appenders = ConcurrentHashMap.newKeySet();
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong callIds = new AtomicLong();
+    private final Inbound inbound;
+    private final Loading loading;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final RatisInternals internals;
+    private final ApplierSignal applier = new ApplierSignal(this::appliesAtLeisure);
+    private final AtomicInteger handovers = new AtomicInteger();
+    private final AtomicBoolean condemned = new AtomicBoolean();
+    private volatile boolean laggards;
+    private volatile @Nullable Members members;
+
+    /** Kept, because every look at the status asks for them. */
+    private record Members(RaftConfiguration of, List<ReplicaId> ids, List<String> nodes, boolean withSelf) {}
+
+    /** Ratis checks every entry as it loads, so the files are read twice only when it finds damage. */
+    static Engine start(RatisReplica replica, ReplicaFolder folder, Snapshots snapshots, MachineDriver driver)
+            throws IOException {
+        try {
+            return new Engine(replica, folder, snapshots, driver, false);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Checking the whole log of {}, which failed to load: {}", replica.group(), e.toString());
+            return new Engine(replica, folder, snapshots, driver, true);
+        }
+    }
+
+    private Engine(
+            RatisReplica replica, ReplicaFolder folder, Snapshots snapshots, MachineDriver driver, boolean thorough)
+            throws IOException {
+        this.replica = replica;
+        this.snapshots = snapshots;
+        stored = StoredLog.open(folder, snapshots, driver, thorough);
+        archiveKeeper = new ArchiveKeeper(this, stored.archive());
+        machine = new RatisMachine(replica, driver, snapshots, stored);
+        inbound = new Inbound(this);
+        loading = new Loading(this, folder, driver);
+        RaftGroupId group = Wire.toRatis(replica.group());
+        server = RaftServer.newBuilder()
+                .setServerId(replica.id().toPeer().getId())
+                // Ratis stores no members until the first entry, so they are given at every start.
+                .setGroup(RaftGroup.valueOf(
+                        group,
+                        replica.identity().members().stream()
+                                .map(ReplicaId::toPeer)
+                                .toList()))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStateMachine(machine)
+                .setProperties(RatisSettings.of(
+                        folder.storage(), replica.host().config().expectedReplicas()))
+                .setParameters(RatisRpcType.parametersFor(this))
+                .build();
+        division = server.getDivision(group);
+        try {
+            server.start();
+            internals =
+                    new RatisInternals(server, division, applier, () -> machine.isLogWriter() || inbound.isAppending());
+            if (division.getRaftLog().getStartIndex() > stored.firstRecent()) {
+                throw new IOException("its first file is unreadable");
+            }
+        } catch (IOException | RuntimeException e) {
+            division.close();
+            server.close();
+            throw e;
+        }
+    }
+
+    /** Nothing waits for a partition's follower to apply, so it takes several entries for each wake-up. */
+    private boolean appliesAtLeisure() {
+        DivisionInfo info = division.getInfo();
+        return replica.group().isPartition()
+                && info.isFollower()
+                && info.getLifeCycleState() == LifeCycle.State.RUNNING;
+    }
+
+    ApplierSignal applier() {
+        return applier;
+    }
+
+    Loading loading() {
+        return loading;
+    }
+
+    /** Whether some follower is behind, as the last leader has said. */
+    boolean hasLaggards() {
+        return laggards;
+    }
+
+    void setLaggards(boolean any) {
+        laggards = any;
+    }
+
+    RatisInternals internals() {
+        return internals;
+    }
+
+    /** Notes that this run has met damage. True the first time. */
+    boolean condemn() {
+        return condemned.compareAndSet(false, true);
+    }
+
+    boolean isHandingOver() {
+        return handovers.get() > 0;
+    }
+
+    RatisReplica replica() {
+        return replica;
+    }
+
+    Snapshots snapshots() {
+        return snapshots;
+    }
+
+    StoredLog stored() {
+        return stored;
+    }
+
+    ArchiveKeeper archiveKeeper() {
+        return archiveKeeper;
+    }
+
+    RatisMachine machine() {
+        return machine;
+    }
+
+    Set<Appender> appenders() {
+        return appenders;
+    }
+
+    Inbound inbound() {
+        return inbound;
+    }
+
+    RaftServer server() {
+        return server;
+    }
+
+    RaftServer.Division division() {
+        return division;
+    }
+
+    List<ReplicaId> members() {
+        return membersOf(division.getRaftConf()).ids;
+    }
+
+    List<String> memberNodes() {
+        return membersOf(division.getRaftConf()).nodes;
+    }
+
+    private Members membersOf(RaftConfiguration configuration) {
+        Members known = members;
+        if (known == null || !known.of.equals(configuration)) {
+            List<ReplicaId> ids = ReplicaId.membersOf(configuration);
+            boolean withSelf = configuration.getCurrentPeers().stream()
+                    .anyMatch(peer -> peer.getId().equals(server.getId()));
+            known = new Members(configuration, ids, ReplicaId.nodesOf(ids), withSelf);
+            members = known;
+        }
+        return known;
+    }
+
+    /** False for a newcomer that is catching up, and from the start of a change that removes it. */
+    boolean isMember() {
+        return membersOf(division.getRaftConf()).withSelf;
+    }
+
+    Position last() {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        return last == null ? snapshots.last() : Position.of(last);
+    }
+
+    Report report() {
+        // Read first: a commit index read later could cover another entry that has replaced this configuration.
+        long committed = division.getRaftLog().getLastCommittedIndex();
+        Position last = last();
+        RaftConfiguration configuration = division.getRaftConf();
+        boolean settled = configuration.getPreviousPeers().isEmpty() && configuration.getLogEntryIndex() <= committed;
+        return new Report(
+                replica.id(),
+                Math.max(last.term(), division.getInfo().getCurrentTerm()),
+                last,
+                membersOf(configuration).ids,
+                settled ? configuration.getLogEntryIndex() : RaftLog.INVALID_LOG_INDEX,
+                division.getInfo().getLastAppliedIndex(),
+                !loading.isPrepared(),
+                replica.host().loaders().isBusy(),
+                inbound.isHeir(),
+                inbound.hasGivenUpLeader(),
+                replica.promises().incarnation(),
+                replica.promises().peers());
+    }
+
+    /** Null unless the log has that entry, or the snapshot ends with it. It reads no file. */
+    @Nullable
+    Position positionOf(long index) {
+        TermIndex recent = index < 0 ? null : division.getRaftLog().getTermIndex(index);
+        if (recent != null) {
+            return Position.of(recent);
+        }
+        LogArchive.Filed filed = stored.archive().find(index);
+        if (filed != null) {
+            return new Position(filed.term(), index);
+        }
+        Position snapshot = snapshots.last();
+        return index >= 0 && snapshot.index() == index ? snapshot : null;
+    }
+
+    Position requirePosition(long index) throws IOException {
+        Position position = positionOf(index);
+        if (position == null) {
+            throw new IOException("entry " + index + " of " + replica.group() + " has been trimmed");
+        }
+        return position;
+    }
+
+    boolean isCached(long index) {
+        return internals.entries().find(index) != null;
+    }
+
+    /** At least one entry from {@code from}, none past {@code to}. */
+    List<LogEntryProto> entries(long from, long to, int maxBytes) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        long committed = division.getRaftLog().getLastCommittedIndex();
+        long bytes = 0;
+        for (long index = from; index <= to && (entries.isEmpty() || bytes < maxBytes); index++) {
+            // An entry that is not committed may be cut from its file at any time, so only Ratis may load it.
+            LogEntryProto entry = from > committed
+                    ? division.getRaftLog().get(index)
+                    : internals.entries().find(index);
+            if (entry == null) {
+                break;
+            }
+            entries.add(entry);
+            bytes += entry.getSerializedSize();
+        }
+        if (entries.isEmpty() && from <= committed) {
+            entries = readUncached(from, to, maxBytes);
+        }
+        if (entries.isEmpty()) {
+            throw new IOException("entry " + from + " of " + replica.group() + " has been trimmed");
+        }
+        return entries;
+    }
+
+    private List<LogEntryProto> readUncached(long from, long to, int maxBytes) throws IOException {
+        try {
+            return stored.read(from, Math.min(to, division.getRaftLog().getLastCommittedIndex()), maxBytes);
+        } catch (LogFile.DamagedException e) {
+            LogArchive.Filed filed = stored.archive().find(from);
+            if (filed != null) {
+                archiveKeeper.noteDamage(filed);
+            } else {
+                replica.repair(this, String.valueOf(e.getMessage()));
+            }
+            throw e;
+        }
+    }
+
+    /** Skips the server's front door, which hands each request to another thread and waits for it. */
+    CompletableFuture<Void> append(Bytes entry) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(division.getMemberId().getGroupId())
+                .setCallId(callIds.incrementAndGet())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(Message.valueOf(Wire.wrap(entry)))
+                .build();
+        return outcomeOf(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request));
+    }
+
+    CompletableFuture<Void> setMembers(List<ReplicaId> members) {
+        var peers = members.stream().map(ReplicaId::toPeer).toList();
+        var request = new SetConfigurationRequest(
+                clientId, server.getId(), division.getMemberId().getGroupId(), callIds.incrementAndGet(), peers);
+        return outcomeOf(() -> server.setConfigurationAsync(request));
+    }
+
+    /** Without a successor it only steps down. */
+    CompletableFuture<Void> handOver(@Nullable ReplicaId successor) {
+        var request = new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                division.getMemberId().getGroupId(),
+                callIds.incrementAndGet(),
+                successor == null ? null : successor.toPeer().getId(),
+                RatisSettings.QUORUM_SILENCE_MS);
+        handovers.incrementAndGet();
+        return outcomeOf(() -> server.transferLeadershipAsync(request))
+                .whenComplete((done, failure) -> handovers.decrementAndGet());
+    }
+
+    private CompletableFuture<Void> outcomeOf(Callable<CompletableFuture<RaftClientReply>> call) {
+        CompletableFuture<Void> outcome = new CompletableFuture<>();
+        HostContext.attempt(call).whenComplete((reply, thrown) -> {
+            if (thrown == null && reply.isSuccess()) {
+                outcome.complete(null);
+            } else {
+                // Ratis fails requests while it holds its lock, and the caller's callbacks may take locks of their own.
+                Throwable cause = thrown == null ? reply.getException() : JavaUtils.unwrapCompletionException(thrown);
+                var failure = new RpcException(Kind.FAILED, replica.group() + ": " + cause);
+                replica.host().workers().execute(() -> outcome.completeExceptionally(failure));
+            }
+        });
+        return outcome;
+    }
+
+    /** After {@link #close}: whether the files hold that very entry. */
+    boolean holdsOnDisk(Position position) throws IOException {
+        return stored.archive().find(position.index()) != null
+                || stored.recent().holds(position);
+    }
+
+    @Override
+    public void close() throws IOException {
+        machine.stopApplying();
+        division.close();
+        // Ratis closes a replica that finds itself outside its configuration, on a thread of its own, and then the call
+        // above returns at once. The next engine must not touch the files until that is over.
+        while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+        server.close();
+        stored.recent().close();
+    }
+}

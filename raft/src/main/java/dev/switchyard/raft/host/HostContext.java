@@ -1,0 +1,55 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.ReplicaHost;
+import dev.switchyard.raft.message.Peers;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * What all the replicas of a host share.
+ *
+ * @param workers for all that may block; it drops tasks once the host is closed
+ * @param timer for what must not block
+ */
+record HostContext(
+        RatisHost.Config config,
+        Peers peers,
+        Executor workers,
+        ScheduledExecutorService timer,
+        ReplicaHost.Machines machines,
+        BulkLimits bulk,
+        Loaders loaders) {
+    String node() {
+        return config.node();
+    }
+
+    void fail(String what, Throwable cause) {
+        config.fatal().accept(new IllegalStateException(what, cause));
+    }
+
+    <T> CompletableFuture<T> inBackground(Callable<T> task) {
+        return CompletableFuture.supplyAsync(
+                        () -> attempt(() -> CompletableFuture.completedFuture(task.call())), workers)
+                .thenCompose(result -> result);
+    }
+
+    CompletableFuture<Void> runInBackground(Disk.Step step) {
+        return inBackground(() -> {
+                    step.run();
+                    return true;
+                })
+                .thenAccept(done -> {});
+    }
+
+    /** Ratis fails some calls by throwing and others through their future. */
+    static <T> CompletableFuture<T> attempt(Callable<CompletableFuture<T>> call) {
+        try {
+            return call.call();
+        } catch (Exception e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+}

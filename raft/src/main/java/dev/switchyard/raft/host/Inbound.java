@@ -1,0 +1,198 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.raft.gate.Gate;
+import dev.switchyard.raft.message.AppendReply;
+import dev.switchyard.raft.message.AppendRequest;
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Wire;
+import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcException.Kind;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
+
+/** What leaders and candidates ask of one running replica. Nothing here reaches Ratis without passing the gate. */
+final class Inbound {
+    private final Engine engine;
+    private final Gate gate;
+    private final Executor workers;
+    /** Ratis compares a request with the log under its lock, but appends outside it. */
+    private final ReentrantLock appending = new ReentrantLock();
+
+    private @Nullable ReplicaId headerFrom;
+    private RaftRpcRequestProto header = RaftRpcRequestProto.getDefaultInstance();
+    private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(null);
+    private volatile long heardNs = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+    private volatile long leaderCommit = RaftLog.INVALID_LOG_INDEX;
+    private volatile boolean heir;
+    private volatile long givenUpAtNs;
+
+    Inbound(Engine engine) {
+        this.engine = engine;
+        gate = engine.replica().gate();
+        workers = engine.replica().host().workers();
+    }
+
+    CompletableFuture<AppendReply> append(AppendRequest request) {
+        requireOpenGate();
+        if (!gate.admitsLeader(request.term())) {
+            return CompletableFuture.completedFuture(new AppendReply(AppendResult.NOT_LEADER, gate.floorTerm(), 0, 0));
+        }
+        DivisionInfo info = engine.division().getInfo();
+        // A vote or a change of term syncs a file, which a network thread must not wait for.
+        boolean settled = info.isFollower() && info.getCurrentTerm() == request.term() && info.getLeaderId() != null;
+        if (settled && appending.tryLock()) {
+            try {
+                return appendLocked(request);
+            } finally {
+                appending.unlock();
+            }
+        }
+        return CompletableFuture.supplyAsync(() -> lockAndAppend(request), workers)
+                .thenCompose(reply -> reply);
+    }
+
+    private CompletableFuture<AppendReply> lockAndAppend(AppendRequest request) {
+        appending.lock();
+        try {
+            return appendLocked(request);
+        } finally {
+            appending.unlock();
+        }
+    }
+
+    private CompletableFuture<AppendReply> appendLocked(AppendRequest request) {
+        boolean hasEntries = !request.entries().isEmpty();
+        if (hasEntries && !lastEntries.isDone()) {
+            throw new RpcException(Kind.FAILED, "earlier entries are still being written");
+        }
+        // Until a cut in the log is on disk, the flush index speaks of entries that are gone.
+        var checked =
+                forRatis(request, hasEntries || lastEntries.isDone() ? request.commit() : RaftLog.INVALID_LOG_INDEX);
+        var reply = HostContext.attempt(() -> engine.server().appendEntriesAsync(checked));
+        if (hasEntries) {
+            lastEntries = reply;
+        }
+        return reply.thenApply(answer -> noted(request, answer));
+    }
+
+    private AppendEntriesRequestProto forRatis(AppendRequest request, long commit) {
+        if (!request.leader().equals(headerFrom)) {
+            headerFrom = request.leader();
+            header = Wire.header(request.group(), request.leader(), request.follower());
+        }
+        var message = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderTerm(request.term())
+                .setLeaderCommit(commit)
+                .setInitializing(request.initializing())
+                .addAllEntries(request.entries());
+        Position previous = request.previous();
+        if (previous != null) {
+            message.setPreviousLog(
+                    TermIndexProto.newBuilder().setTerm(previous.term()).setIndex(previous.index()));
+        }
+        return message.build();
+    }
+
+    /** The highest term in which this replica may have voted or followed. */
+    long promisedTerm() {
+        requireOpenGate();
+        return Math.max(gate.floorTerm(), engine.division().getInfo().getCurrentTerm());
+    }
+
+    private AppendReply noted(AppendRequest request, AppendEntriesReplyProto reply) {
+        boolean matched = reply.getResult() == AppendResult.SUCCESS;
+        // Ratis acknowledges at once an entry that it already has, even if that one is still waiting for its sync.
+        if (matched && reply.getMatchIndex() > engine.division().getRaftLog().getFlushIndex()) {
+            throw new RpcException(Kind.FAILED, "the entries are not on disk yet");
+        }
+        if (reply.getResult() != AppendResult.NOT_LEADER) {
+            engine.replica().promises().noteTerm(request.term());
+            if (matched && !request.entries().isEmpty()) {
+                engine.replica().promises().noteLog(engine::last);
+            }
+            heardNs = System.nanoTime();
+            engine.setLaggards(request.laggards());
+            leaderCommit = request.previous() != null ? request.commit() : RaftLog.INVALID_LOG_INDEX;
+        }
+        return new AppendReply(reply.getResult(), reply.getTerm(), reply.getNextIndex(), reply.getFollowerCommit());
+    }
+
+    CompletableFuture<RequestVoteReplyProto> vote(RequestVoteRequestProto request) {
+        return engine.replica().host().inBackground(() -> {
+            RequestVoteReplyProto refusal = Elections.refusal(gate, request);
+            RequestVoteReplyProto reply =
+                    refusal != null ? refusal : engine.server().requestVote(request);
+            engine.replica().promises().noteTerm(engine.division().getInfo().getCurrentTerm());
+            return reply;
+        });
+    }
+
+    CompletableFuture<StartLeaderElectionReplyProto> stand(StartLeaderElectionRequestProto request) {
+        requireOpenGate();
+        return engine.replica().host().inBackground(() -> engine.server().startLeaderElection(request));
+    }
+
+    private void requireOpenGate() {
+        if (!gate.isOpen()) {
+            throw new RpcException(Kind.UNREACHABLE, "waiting at the rejoin gate for " + gate.waitingFor());
+        }
+    }
+
+    /** Whether the calling thread is handing a request to Ratis. */
+    boolean isAppending() {
+        return appending.isHeldByCurrentThread();
+    }
+
+    void giveUpLeader() {
+        givenUpAtNs = heardNs;
+    }
+
+    boolean hasGivenUpLeader() {
+        return givenUpAtNs == heardNs;
+    }
+
+    boolean hearsLeader() {
+        return silentMs() < RatisSettings.QUORUM_SILENCE_MS;
+    }
+
+    /** Rivals that read different values could each yield to the other, so it is fixed well before either stands. */
+    void setHeir(boolean named) {
+        if (silentMs() < RatisSettings.ELECTION_MIN_MS / 2) {
+            heir = named;
+        }
+    }
+
+    boolean isHeir() {
+        return heir;
+    }
+
+    long silentMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNs);
+    }
+
+    /** Changes whenever a leader is heard. */
+    long heardNs() {
+        return heardNs;
+    }
+
+    /** The commit index in the leader's last request, or -1. */
+    long leaderCommit() {
+        return leaderCommit;
+    }
+}

@@ -1,0 +1,117 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.raft.Replica;
+import dev.switchyard.raft.ReplicatedMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** Calls a {@link ReplicatedMachine} one call at a time, and stops the process if a call throws. */
+final class MachineDriver {
+    private final RatisReplica replica;
+    private final ReentrantLock calls = new ReentrantLock(true);
+    private @Nullable ReplicatedMachine machine;
+    private long toldTerm;
+    private boolean broken;
+
+    private interface Call {
+        void on(ReplicatedMachine machine) throws IOException;
+    }
+
+    MachineDriver(RatisReplica replica) {
+        this.replica = replica;
+    }
+
+    boolean checksOnlyOnRead(String fileName) {
+        return created().checksOnlyOnRead(fileName);
+    }
+
+    boolean checksOnRead(String fileName) {
+        return created().checksOnRead(fileName);
+    }
+
+    private ReplicatedMachine created() {
+        calls.lock();
+        try {
+            if (machine == null) {
+                machine = replica.host().machines().create(replica.group(), replica.handle());
+            }
+            return machine;
+        } finally {
+            calls.unlock();
+        }
+    }
+
+    /** The one call that may fail and be made again, since it drops all state. */
+    void restore(@Nullable Path snapshot, long index) throws IOException {
+        calls.lock();
+        try {
+            updateLeading();
+            created().restore(snapshot, index);
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        } finally {
+            calls.unlock();
+        }
+    }
+
+    ReplicatedMachine.@Nullable Preparation preparation() {
+        return created().preparation();
+    }
+
+    /** Returns the index of the bookmark that the machine chose, or -1. */
+    long resume(List<Replica.Entry> bookmarks) {
+        AtomicLong chosen = new AtomicLong(-1);
+        call(target -> chosen.set(target.resume(bookmarks)));
+        return chosen.get();
+    }
+
+    void apply(long index, Bytes entry) {
+        call(target -> target.apply(index, entry));
+    }
+
+    /** Tells the machine of any change of leadership, so that it never applies a successor's entry as a leader. */
+    void updateLeading() {
+        call(target -> {});
+    }
+
+    private void call(Call call) {
+        calls.lock();
+        try {
+            if (machine != null && !broken) {
+                tellLeading(machine);
+                call.on(machine);
+            }
+        } catch (Throwable failure) {
+            // Ratis would log a failed apply and go on to the next entry.
+            broken = true;
+            replica.host().fail("The state machine of " + replica.group() + " failed", failure);
+        } finally {
+            calls.unlock();
+        }
+    }
+
+    private void tellLeading(ReplicatedMachine target) {
+        long term = replica.leadingTerm();
+        if (toldTerm != 0 && toldTerm != term) {
+            toldTerm = 0;
+            target.leading(false);
+        }
+        if (toldTerm != term) {
+            toldTerm = term;
+            target.leading(true);
+        }
+    }
+
+    void close(boolean removed) {
+        call(target -> {
+            machine = null;
+            target.close(removed);
+        });
+    }
+}

@@ -1,0 +1,140 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.raft.message.AppendReply;
+import dev.switchyard.raft.message.AppendRequest;
+import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Wire;
+import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcException.Kind;
+import dev.switchyard.transport.RpcRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+
+/** Routes the calls of other hosts to this host's replicas. */
+record PeerService(HostContext context, RatisHost host) {
+    private static final int LEADER_WAIT_ROUNDS = 50;
+    private static final int READ_BYTES = 2 << 20;
+
+    void registerWith(RpcRegistry port) {
+        port.register(Peers.APPEND, body -> append(AppendRequest.decode(body)).thenApply(AppendReply::encode));
+        port.register(Peers.TERM, body -> {
+            Decoder in = new Decoder(body);
+            RatisReplica replica =
+                    replica(new GroupId((int) in.getSigned()), new ReplicaId(in.getString(), in.getVarint()));
+            return CompletableFuture.completedFuture(new Encoder(10)
+                    .putVarint(replica.serving().inbound().promisedTerm())
+                    .bytes());
+        });
+        port.register(Peers.HOLD, body -> Lifelines.serve(context));
+        port.register(Peers.VOTE, body -> {
+            var request = Wire.decode(RequestVoteRequestProto.parser(), body);
+            return inbound(request.getServerRequest()).vote(request).thenApply(Wire::encode);
+        });
+        port.register(Peers.STAND, body -> {
+            var request = Wire.decode(StartLeaderElectionRequestProto.parser(), body);
+            return inbound(request.getServerRequest()).stand(request).thenApply(Wire::encode);
+        });
+        port.register(
+                Peers.REPORT,
+                body -> CompletableFuture.completedFuture(report(Json.decode(body, Peers.Question.class))));
+        port.register(
+                Peers.INVITE,
+                body -> context.inBackground(() -> {
+                    host.accept(Json.decode(body, Peers.Invite.class));
+                    return Bytes.EMPTY;
+                }));
+        port.register(Peers.OFFER_SNAPSHOT, body -> {
+            var offer = Json.decode(body, Peers.SnapshotOffer.class);
+            replica(offer.group(), offer.to()).keeper().offer(offer);
+            return CompletableFuture.completedFuture(Bytes.EMPTY);
+        });
+        port.register(
+                Peers.READ_SNAPSHOT,
+                body -> context.inBackground(() -> {
+                    var request = Json.decode(body, Peers.SnapshotRead.class);
+                    return replica(request.group()).keeper().read(request);
+                }));
+        port.register(
+                Peers.READ_ENTRIES,
+                body -> context.inBackground(() -> read(Json.decode(body, Peers.EntriesRead.class))));
+        port.register(Peers.MOVE, body -> context.inBackground(() -> finishMove(Json.decode(body, Peers.Move.class))));
+    }
+
+    private Bytes report(Peers.Question question) {
+        // The replica that answers must be the one that has noted the asker.
+        RatisReplica replica = host.replica(question.group());
+        if (replica != null && question.asker() != null && question.incarnation() != null) {
+            replica.promises().notePeer(question.asker(), question.incarnation());
+        }
+        return Json.encode(new Peers.Reports(host.reports(question.group(), replica)));
+    }
+
+    private CompletableFuture<AppendReply> append(AppendRequest request) {
+        RatisReplica replica = host.replica(request.group());
+        boolean unknown =
+                replica == null || !replica.gate().isOpen() || !replica.id().equals(request.follower());
+        if (unknown && !request.initializing()) {
+            // A leader counts this node as a member, so a lost or outdated disk learns of the group from it.
+            host.rejoin(request.group(), List.of(request.leader().node()));
+        }
+        return replica(request.group(), request.follower()).serving().inbound().append(request);
+    }
+
+    /** At least one entry, and only committed ones. */
+    private Bytes read(Peers.EntriesRead request) throws IOException {
+        Engine engine = replica(request.group()).serving();
+        long last = Math.min(request.to(), engine.machine().readableIndex());
+        if (request.from() > last) {
+            throw new RpcException(Kind.FAILED, context.node() + " has not applied entry " + request.from());
+        }
+        List<LogEntryProto> entries = engine.entries(request.from(), last, READ_BYTES);
+        Encoder reply = new Encoder();
+        for (Bytes part : AppendRequest.encodeEntries(new Encoder(), entries)) {
+            reply.putRaw(part);
+        }
+        return reply.bytes();
+    }
+
+    /** The sender has just handed leadership over, and this replica needs a moment to commit its first entry. */
+    private Bytes finishMove(Peers.Move move) throws InterruptedException {
+        RatisReplica replica = replica(move.group());
+        for (int round = 0; round < LEADER_WAIT_ROUNDS && replica.leadingTerm() == 0; round++) {
+            Thread.sleep(RatisSettings.TICK_MS / 2);
+        }
+        replica.handle().moveTo(move.nodes()).join();
+        return Bytes.EMPTY;
+    }
+
+    private Inbound inbound(RaftRpcRequestProto header) {
+        return replica(Wire.groupOf(header), ReplicaId.parse(header.getReplyId().toStringUtf8()))
+                .serving()
+                .inbound();
+    }
+
+    private RatisReplica replica(GroupId group, ReplicaId id) {
+        RatisReplica replica = replica(group);
+        if (!replica.id().equals(id)) {
+            throw new RpcException(Kind.UNREACHABLE, context.node() + " holds " + replica.id() + ", not " + id);
+        }
+        return replica;
+    }
+
+    private RatisReplica replica(GroupId group) {
+        RatisReplica replica = host.replica(group);
+        if (replica == null) {
+            throw new RpcException(Kind.UNREACHABLE, context.node() + " has no replica of " + group);
+        }
+        return replica;
+    }
+}

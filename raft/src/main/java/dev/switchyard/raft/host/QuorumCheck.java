@@ -1,0 +1,89 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcException.Kind;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
+
+/**
+ * Raft's read index: one round of questions for the followers' terms, which touches no disk. Ratis's own skips the round for a commit index that
+ * it has confirmed before, so a leader that is cut off goes on answering.
+ */
+final class QuorumCheck {
+    private final Engine engine;
+    private final long term;
+    private final long commitIndex;
+    private final RaftConfiguration configuration;
+    private final Set<RaftPeerId> agreed = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Void> majority = new CompletableFuture<>();
+
+    private QuorumCheck(Engine engine) {
+        this.engine = engine;
+        term = engine.replica().leadingTerm();
+        commitIndex = engine.division().getRaftLog().getLastCommittedIndex();
+        configuration = engine.division().getRaftConf();
+    }
+
+    /** See {@code Replica#confirmLeading}. */
+    static CompletableFuture<Void> run(Engine engine) {
+        QuorumCheck check = new QuorumCheck(engine);
+        check.ask();
+        return check.majority.thenCompose(agreed -> check.applied());
+    }
+
+    private void ask() {
+        agreed.add(engine.server().getId());
+        List<CompletableFuture<Void>> answers = engine.appenders().stream()
+                .map(appender -> appender.isFollowedIn(term).thenAccept(followed -> {
+                    if (followed) {
+                        count(appender.getFollowerId());
+                    }
+                }))
+                .toList();
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((done, failure) -> majority.completeExceptionally(notLeader()));
+    }
+
+    /** While members change, it takes a majority of the old and of the new. */
+    private void count(RaftPeerId follower) {
+        agreed.add(follower);
+        Collection<RaftPeer> previous = configuration.getPreviousPeers();
+        if (isMajorityOf(configuration.getCurrentPeers()) && (previous.isEmpty() || isMajorityOf(previous))) {
+            majority.complete(null);
+        }
+    }
+
+    private boolean isMajorityOf(Collection<RaftPeer> members) {
+        return 2
+                        * members.stream()
+                                .map(RaftPeer::getId)
+                                .filter(agreed::contains)
+                                .count()
+                > members.size();
+    }
+
+    /** Ratis has no call for waiting until an index is applied. It nearly always is by now. */
+    private CompletableFuture<Void> applied() {
+        if (term == 0 || engine.replica().leadingTerm() != term) {
+            throw notLeader();
+        }
+        return engine.division().getInfo().getLastAppliedIndex() >= commitIndex
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(
+                                () -> {}, CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run))
+                        .thenCompose(later -> applied());
+    }
+
+    private RpcException notLeader() {
+        return new RpcException(
+                Kind.NOT_LEADER,
+                "no majority follows this replica of " + engine.replica().group());
+    }
+}

@@ -1,0 +1,141 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.Wire;
+import dev.switchyard.raft.store.Bookmarks;
+import dev.switchyard.raft.store.LogFolder;
+import dev.switchyard.raft.store.Snapshots;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Ratis's view of a replica's state machine. */
+final class RatisMachine extends BaseStateMachine {
+    private static final CompletableFuture<Message> APPLIED = CompletableFuture.completedFuture(Message.EMPTY);
+
+    private final RatisReplica replica;
+    private final MachineDriver driver;
+    private final Snapshots snapshots;
+    private final LogFolder log;
+    private final Position start;
+    /** The configurations since the snapshot at the start, by index: a trim point may lie before the newest. */
+    private final NavigableMap<Long, LogEntryProto> configurations = new java.util.concurrent.ConcurrentSkipListMap<>();
+
+    private volatile long readableIndex;
+    private volatile boolean stopping;
+    private volatile @Nullable Thread logWriter;
+
+    RatisMachine(RatisReplica replica, MachineDriver driver, Snapshots snapshots, StoredLog stored) {
+        this.replica = replica;
+        this.driver = driver;
+        this.snapshots = snapshots;
+        log = stored.recent();
+        Bookmarks.Bookmark from = stored.start();
+        start = from == null ? Position.START : from.last();
+        readableIndex = start.index();
+        if (from != null) {
+            setLastAppliedTermIndex(start.toTermIndex());
+        }
+        stored.passed().forEach(mark -> configurations.put(mark.configuration().getIndex(), mark.configuration()));
+    }
+
+    /** The last index that has been, or is being, applied. */
+    long readableIndex() {
+        return readableIndex;
+    }
+
+    /** The configuration in force at a bookmark, or at an index that this run has applied. */
+    LogEntryProto configurationAt(long index) {
+        return Objects.requireNonNull(configurations.floorEntry(index)).getValue();
+    }
+
+    boolean isLogWriter() {
+        return Thread.currentThread().equals(logWriter);
+    }
+
+    /** Ratis applies all that is committed before it closes, which nobody needs. */
+    void stopApplying() {
+        stopping = true;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        if (!stopping) {
+            readableIndex = entry.getIndex();
+            driver.apply(entry.getIndex(), Wire.payloadOf(entry));
+            updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        }
+        return APPLIED;
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        if (!stopping) {
+            readableIndex = index;
+            super.notifyTermIndexUpdated(term, index);
+        }
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        configurations.put(
+                index,
+                LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(index)
+                        .setConfigurationEntry(configuration)
+                        .build());
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        Position snapshot = snapshots.last();
+        Position last = snapshot.index() > start.index() ? snapshot : start;
+        return last.index() < 0 ? null : new FileListSnapshotInfo(List.of(), last.toTermIndex());
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        driver.updateLeading();
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pending) {
+        // Called under Ratis's lock, while the machine may be blocked in an apply.
+        replica.host().workers().execute(driver::updateLeading);
+    }
+
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        logWriter = Thread.currentThread();
+        return HostContext.attempt(() -> {
+            log.prepareIfRolled(this::forgetIfFarAhead);
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    /** A backlog that arrives faster than it is applied waits on the disk, not on the heap. */
+    private void forgetIfFarAhead(long first, long last) {
+        if (first > readableIndex + 1) {
+            replica.cache().ifPresent(cache -> cache.forget(first, last));
+        }
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+        if (!stopping) {
+            replica.host().fail("The log of " + replica.group() + " cannot be written", cause);
+        }
+    }
+}

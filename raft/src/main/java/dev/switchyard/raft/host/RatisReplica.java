@@ -1,0 +1,349 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.ReplicaStatus;
+import dev.switchyard.raft.Disk.Step;
+import dev.switchyard.raft.Replica;
+import dev.switchyard.raft.gate.BootRecord;
+import dev.switchyard.raft.gate.Gate;
+import dev.switchyard.raft.gate.Promises;
+import dev.switchyard.raft.internals.EntryCache;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
+import dev.switchyard.raft.store.ReplicaFolder;
+import dev.switchyard.raft.store.Snapshots;
+import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcException.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica from its opening to its close or removal. Methods that are {@code synchronized} change which
+ * {@link Engine} runs; they block, so they run on the host's workers.
+ */
+final class RatisReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisReplica.class);
+    private static final long HEAD_START_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+    private final HostContext host;
+    private final ReplicaFolder folder;
+    private final ReplicaFolder.Identity identity;
+    private final BiConsumer<RatisReplica, Report> onRemoved;
+    private final Snapshots snapshots;
+    private final Promises promises;
+    private final SnapshotKeeper keeper = new SnapshotKeeper(this);
+    private final Replica handle = new ReplicaHandle(this);
+    private final MachineDriver driver = new MachineDriver(this);
+
+    private volatile Gate gate;
+    private volatile @Nullable Engine engine;
+    /** Set once the engine has started: only then may peers reach the engine. */
+    private volatile @Nullable ReplicaTicker ticker;
+
+    private final Set<String> hints = ConcurrentHashMap.newKeySet();
+    private volatile long gateClosedNs = System.nanoTime();
+    private boolean closed;
+
+    RatisReplica(
+            HostContext host,
+            ReplicaFolder folder,
+            ReplicaFolder.Identity identity,
+            BiConsumer<RatisReplica, Report> onRemoved) {
+        this.host = host;
+        this.folder = folder;
+        this.identity = identity;
+        this.onRemoved = onRemoved;
+        snapshots = new Snapshots(folder.snapshots());
+        gate = new Gate(identity.id(), identity.members());
+        Path memory = host.config().memory();
+        promises = new Promises(
+                identity.id(),
+                new BootRecord(
+                        memory == null ? null : memory.resolve(folder.group().toString())));
+    }
+
+    synchronized void open() {
+        restart(() -> {
+            boolean suspect = Files.deleteIfExists(folder.uncheckedMark());
+            snapshots.load(name -> !suspect && driver.checksOnRead(name));
+            if (snapshots.isUnchecked()) {
+                Files.createFile(folder.uncheckedMark());
+            }
+        });
+    }
+
+    /** Stops the engine if one runs, changes the files, and starts again from the snapshot or a bookmark. */
+    private void restart(Step whileStopped) {
+        if (closed) {
+            return;
+        }
+        try {
+            stop();
+            whileStopped.run();
+            restoreMachine();
+            Engine started = Engine.start(this, folder, snapshots, driver);
+            promises.checkDisk(entry ->
+                    entry.index() <= snapshots.last().index() || entry.equals(started.positionOf(entry.index())));
+            engine = started;
+            snapshots.deleteOlder();
+            ticker = new ReplicaTicker(started);
+            host.loaders().add(started.loading());
+        } catch (IOException | RuntimeException | Error e) {
+            host.fail("Cannot open " + folder.path(), e);
+        }
+    }
+
+    private void restoreMachine() throws IOException {
+        long index = snapshots.last().index();
+        try {
+            driver.restore(index < 0 ? null : snapshots.filesOf(index), index);
+        } catch (IOException e) {
+            if (!snapshots.isUnchecked()) {
+                throw e;
+            }
+            snapshots.load();
+            restoreMachine();
+        }
+    }
+
+    boolean runs(Engine asked) {
+        return asked.equals(engine);
+    }
+
+    private void stop() throws IOException {
+        Engine running = engine;
+        ticker = null;
+        engine = null;
+        if (running != null) {
+            running.close();
+            driver.updateLeading();
+        }
+    }
+
+    synchronized void close(boolean removed) throws IOException {
+        if (!closed) {
+            closed = true;
+            stop();
+            driver.close(removed);
+        }
+    }
+
+    void tick() {
+        ReplicaTicker ticking = ticker;
+        Engine running = engine;
+        if (!gate.isOpen()) {
+            gateClosedNs = System.nanoTime();
+        }
+        if (ticking == null || running == null) {
+            return;
+        }
+        if (running.division().getInfo().isAlive()
+                && running.division().getRaftLog().isOpened()) {
+            ticking.tick();
+        } else {
+            host.workers().execute(() -> onStopped(running));
+        }
+    }
+
+    private synchronized void onStopped(Engine stopped) {
+        if (runs(stopped) && !stopped.isMember()) {
+            // Ratis closes a replica that would stand while its configuration lacks it. That one may just be old.
+            restart(() -> {});
+        } else if (runs(stopped)) {
+            host.fail("Ratis closed " + group(), new IOException("see the errors logged before this one"));
+        }
+    }
+
+    /** Starts afresh behind the gate, which checks all files and drops what is damaged. */
+    void repair(Engine damaged, String why) {
+        if (damaged.condemn()) {
+            LOG.warn("Reopening {}: {}", group(), why);
+            host.workers()
+                    .execute(() -> restartIfRunning(damaged, () -> {
+                        promises.forget();
+                        gate = new Gate(id(), damaged.members());
+                        snapshots.load();
+                    }));
+        }
+    }
+
+    /** One that is just being reopened has nothing to do. */
+    void damaged(String fileName, String why) {
+        Engine running = engine;
+        if (running != null) {
+            Path file = snapshots.filesOf(snapshots.last().index()).resolve(fileName);
+            if (Files.exists(file)) {
+                snapshots.condemn(file);
+            }
+            repair(running, why);
+        }
+    }
+
+    void removedBy(Report proof) {
+        host.workers().execute(() -> onRemoved.accept(this, proof));
+    }
+
+    /** Changes the files between two runs, unless that engine has been replaced. */
+    synchronized void restartIfRunning(Engine expected, Step whileStopped) {
+        if (runs(expected)) {
+            restart(whileStopped);
+        }
+    }
+
+    /** Runs a step during which that engine is sure not to stop. */
+    synchronized void whileRunning(Engine expected, Step step) throws IOException {
+        if (!runs(expected)) {
+            throw new IOException(group() + " has closed");
+        }
+        step.run();
+    }
+
+    /** Null unless it follows a leader. */
+    @Nullable
+    String followedNode() {
+        Engine running = ticker == null ? null : engine;
+        DivisionInfo info = running == null ? null : running.division().getInfo();
+        RaftPeerId leader = info == null || !info.isFollower() ? null : info.getLeaderId();
+        return leader == null ? null : ReplicaId.of(leader).node();
+    }
+
+    void giveUpLeader() {
+        Optional.ofNullable(ticker).ifPresent(ReplicaTicker::giveUpLeader);
+    }
+
+    boolean isCatchingUp() {
+        ReplicaTicker ticking = ticker;
+        return ticking == null || ticking.isCatchingUp();
+    }
+
+    boolean hasMemberBehind() {
+        ReplicaTicker ticking = ticker;
+        return ticking == null || ticking.hasMemberBehind();
+    }
+
+    ReplicaStatus status() {
+        Engine running = engine;
+        ReplicaTicker ticking = ticker;
+        if (running == null || ticking == null) {
+            List<String> nodes = ReplicaId.nodesOf(identity.members());
+            return new ReplicaStatus(group(), false, null, 0, -1, nodes, gate.waitingFor(), false, false);
+        }
+        return ticking.status();
+    }
+
+    /** The term in which it leads and can append, or 0. */
+    long leadingTerm() {
+        Engine running = engine;
+        if (running == null) {
+            return 0;
+        }
+        DivisionInfo info = running.division().getInfo();
+        long term = info.getCurrentTerm();
+        return info.isLeader()
+                        && info.isLeaderReady()
+                        && running.loading().isPrepared()
+                        && info.getCurrentTerm() == term
+                ? term
+                : 0;
+    }
+
+    boolean isFollower() {
+        Engine running = engine;
+        return running != null && running.division().getInfo().isFollower();
+    }
+
+    /** After a start, each group gives a different member a head start, which spreads the leaders over the nodes. */
+    boolean yieldsFirstElection() {
+        Engine running = engine;
+        if (running == null || ticker == null || !gate.isOpen()) {
+            return true;
+        }
+        List<ReplicaId> members = running.members();
+        return System.nanoTime() - gateClosedNs < HEAD_START_NS
+                && !members.get(Math.floorMod(group().value(), members.size())).equals(id());
+    }
+
+    Engine running() {
+        Engine running = engine;
+        if (running == null) {
+            throw new RpcException(Kind.UNREACHABLE, group() + " is not open on " + host.node());
+        }
+        return running;
+    }
+
+    Engine serving() {
+        if (ticker == null) {
+            throw new RpcException(Kind.UNREACHABLE, group() + " is not open on " + host.node());
+        }
+        return running();
+    }
+
+    Optional<ArchiveKeeper> archiveKeeper() {
+        return Optional.ofNullable(engine).map(Engine::archiveKeeper);
+    }
+
+    Optional<EntryCache> cache() {
+        return Optional.ofNullable(engine).map(running -> running.internals().entries());
+    }
+
+    void setHeir(boolean heir) {
+        Optional.ofNullable(engine).ifPresent(running -> running.inbound().setHeir(heir));
+    }
+
+    Optional<Report> report() {
+        return Optional.ofNullable(engine).map(Engine::report);
+    }
+
+    Replica handle() {
+        return handle;
+    }
+
+    SnapshotKeeper keeper() {
+        return keeper;
+    }
+
+    HostContext host() {
+        return host;
+    }
+
+    GroupId group() {
+        return folder.group();
+    }
+
+    ReplicaFolder.Identity identity() {
+        return identity;
+    }
+
+    ReplicaId id() {
+        return identity.id();
+    }
+
+    Promises promises() {
+        return promises;
+    }
+
+    Gate gate() {
+        return gate;
+    }
+
+    /** More nodes to ask for reports, in case all the members that this disk knows are gone. */
+    Set<String> hints() {
+        return hints;
+    }
+
+    void hint(List<String> nodes) {
+        hints.addAll(nodes);
+    }
+}

@@ -1,0 +1,96 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.raft.store.LogFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Every Ratis option that matters here, with its reason. */
+final class RatisSettings {
+    static final int TICK_MS = 200;
+    /** A follower refuses its vote for this long after it heard a leader. {@link ReplicaTicker} makes it stand soon after. */
+    static final int ELECTION_MIN_MS = 900;
+
+    static final int ELECTION_MAX_MS = 1_100;
+    /** Until this long after it last heard a leader, a candidate leaves the election to a rival with the better lot. */
+    static final int RIVAL_PATIENCE_MS = 1_900;
+    /** A leader that has heard from no majority for this long steps down. */
+    static final int QUORUM_SILENCE_MS = 1_500;
+
+    private RatisSettings() {}
+
+    static RaftProperties of(Path storage, int expectedReplicas) {
+        RaftProperties properties = new RaftProperties();
+        properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisRpcType.class.getName());
+        RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
+        setDurability(properties);
+        setTiming(properties);
+        setMemory(properties, expectedReplicas);
+        return properties;
+    }
+
+    private static void setDurability(RaftProperties properties) {
+        RaftServerConfigKeys.Log.setUseMemory(properties, false);
+        // An entry counts as held only once fdatasync has returned, on the thread that wrote it.
+        RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);
+        RaftServerConfigKeys.Log.setAsyncFlushEnabled(properties, false);
+        // LogFolder repairs. Ratis's lenient policy would leave a hole in a closed file unnoticed.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(properties, RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION);
+        // A stored commit index costs a second entry and sync for each write, and the leader supplies it anyway.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        // Inbound hands over one request at a time, so Ratis need not queue them on a shared pool.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
+        // Only Replica.trim makes snapshots, and its purge is never put off.
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, false);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        // Large runs of zeros written ahead make the next sync slow. LogFolder avoids most of the rest.
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf(4096));
+    }
+
+    private static void setTiming(RaftProperties properties) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(ELECTION_MIN_MS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(ELECTION_MAX_MS));
+        // A replica that was cut off must not raise the term when it returns.
+        LeaderElection.setPreVote(properties, true);
+        // A follower that overslept by this much blames its own pause, not the leader.
+        RaftServerConfigKeys.setSleepDeviationThreshold(properties, millis(400));
+        LeaderElection.setLeaderStepDownWaitTime(properties, millis(QUORUM_SILENCE_MS));
+        // By default a pause of a minute closes the server while its process lives on.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3_650, TimeUnit.DAYS));
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(15_000));
+        RaftServerConfigKeys.setStagingCatchupGap(properties, 100);
+        // One lasting thread does what is not done inline. A growing pool would start threads from a network thread.
+        RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
+        RaftServerConfigKeys.ThreadPool.setServerSize(properties, 1);
+        // No request is ever resent under its old id.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1_000));
+    }
+
+    private static void setMemory(RaftProperties properties, int expectedReplicas) {
+        // In a replay, Ratis caches the open file and the one that it applies. Together those get an eighth of the
+        // heap.
+        long segmentBytes = Runtime.getRuntime().maxMemory() / 8 / 2 / Math.max(1, expectedReplicas);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(
+                properties, SizeInBytes.valueOf(Math.max(1 << 20, Math.min(LogFile.MAX_SEGMENT_BYTES, segmentBytes))));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 1);
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
+                properties, SizeInBytes.valueOf(LogFile.MAX_STORED_ENTRY_BYTES));
+        RaftServerConfigKeys.Log.setWriteBufferSize(
+                properties, SizeInBytes.valueOf(LogFile.MAX_STORED_ENTRY_BYTES + 16));
+        // Appends past these limits fail. The disk queue is larger, because a full one would block under a lock.
+        RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf(64 << 20));
+        RaftServerConfigKeys.Write.setElementLimit(properties, 4_096);
+        RaftServerConfigKeys.Log.setQueueByteLimit(properties, SizeInBytes.valueOf(128 << 20));
+        RaftServerConfigKeys.Log.setQueueElementLimit(properties, 16_384);
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,280 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.protocol.ReplicaStatus;
+import dev.switchyard.raft.gate.Gate;
+import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running replica's periodic duties. The host's ticker calls it, so it never blocks. */
+final class ReplicaTicker {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaTicker.class);
+
+    /** A replica is current if it has applied what was committed this many ticks ago. */
+    private static final int LAG_TICKS = 5;
+
+    /** Counted in ticks, so that a pause of this process is not blamed on the leader. */
+    private static final int SILENT_TICKS_TO_STAND = 5;
+
+    private static final int TICKS_BETWEEN_APPLIES = 3;
+    private static final int SLOW_DISK_TICKS = 3;
+    private static final int SLOW_DISK_STRIKES = 7;
+    private static final int FIRST_TICKS = 10;
+    private static final int QUICK_ROUNDS = 25;
+    private static final int TICKS_BETWEEN_SLOW_ROUNDS = 5;
+
+    private final Engine engine;
+    private final RatisReplica replica;
+    private final Succession succession;
+    private final Takeover takeover;
+    private final Deque<Long> recentCommits = new ArrayDeque<>();
+    private final Deque<Long> recentlyHeld = new ArrayDeque<>();
+    private final AtomicBoolean asking = new AtomicBoolean();
+    private final AtomicBoolean steppingDown = new AtomicBoolean();
+    private volatile List<String> newestNodes = List.of();
+    private volatile boolean inStep;
+
+    private volatile boolean holdsLog;
+    private @Nullable ReplicaStatus logged;
+    private int ticksInDoubt;
+    private long ticks;
+    private long heardNs;
+    private int silentTicks;
+    private int slowDiskStrikes;
+
+    ReplicaTicker(Engine engine) {
+        this.engine = engine;
+        replica = engine.replica();
+        succession = new Succession(engine);
+        takeover = new Takeover(engine);
+    }
+
+    void tick() {
+        engine.appenders().forEach(Appender::tick);
+        boolean leader = engine.division().getInfo().isLeader();
+        if (leader) {
+            stepDownIfCutOff();
+            handOverIfDiskIsSlow();
+        } else {
+            recentlyHeld.clear();
+            slowDiskStrikes = 0;
+            standIfLeaderIsSilent();
+        }
+        succession.tick();
+        forgetEntries();
+        // Groups take turns, so that what falls due in all of them at one log time is spread out.
+        if (Math.floorMod(ticks++ + replica.group().value(), TICKS_BETWEEN_APPLIES) == 0) {
+            engine.applier().deliver();
+        }
+        if (!replica.gate().isCaughtUp()) {
+            replica.gate().noteOwnLog(engine.last());
+        }
+        if (replica.gate().isCaughtUp()) {
+            replica.promises().startRecording(engine.inbound().promisedTerm(), engine::last);
+        }
+        boolean inTouch = replica.gate().isCaughtUp()
+                && engine.isMember()
+                && (leader || engine.inbound().hearsLeader());
+        inStep = inTouch && keepsUp(leader);
+        holdsLog = inTouch
+                && !recentCommits.isEmpty()
+                && engine.division().getRaftLog().getFlushIndex() >= recentCommits.getFirst();
+        logChanges();
+        if (leader && !recentCommits.isEmpty()) {
+            long committed = recentCommits.getFirst();
+            engine.setLaggards(engine.appenders().stream()
+                    .anyMatch(appender -> appender.getFollower().getMatchIndex() < committed));
+        }
+        if (inTouch) {
+            ticksInDoubt = 0;
+            if (ticks % TICKS_BETWEEN_SLOW_ROUNDS == 0 && !replica.promises().knowsAll(engine.members())) {
+                askPeers();
+            }
+            return;
+        }
+        recentCommits.clear();
+        if (ticksInDoubt++ < QUICK_ROUNDS || ticksInDoubt % TICKS_BETWEEN_SLOW_ROUNDS == 0) {
+            askPeers();
+        }
+    }
+
+    /** Whether it is behind a leader, or has only just started to look for one. Only the ticker may ask. */
+    boolean isCatchingUp() {
+        return !inStep && (engine.inbound().hearsLeader() || ticks < FIRST_TICKS);
+    }
+
+    boolean hasMemberBehind() {
+        return !inStep || !engine.loading().isDone() || engine.hasLaggards();
+    }
+
+    ReplicaStatus status() {
+        DivisionInfo info = engine.division().getInfo();
+        RaftPeerId leader = info.getLeaderId();
+        boolean loaded = engine.loading().isDone();
+        return new ReplicaStatus(
+                replica.group(),
+                replica.leadingTerm() != 0,
+                leader == null ? null : ReplicaId.of(leader).node(),
+                info.getCurrentTerm(),
+                info.getLastAppliedIndex(),
+                engine.memberNodes(),
+                replica.gate().waitingFor(),
+                inStep && loaded,
+                holdsLog && !(inStep && loaded));
+    }
+
+    private boolean keepsUp(boolean leader) {
+        long commit = leader
+                ? engine.division().getRaftLog().getLastCommittedIndex()
+                : engine.inbound().leaderCommit();
+        if (commit < 0 || (leader && replica.leadingTerm() == 0)) {
+            return false;
+        }
+        recentCommits.addLast(commit);
+        if (recentCommits.size() > LAG_TICKS) {
+            recentCommits.removeFirst();
+        }
+        return engine.division().getInfo().getLastAppliedIndex() >= recentCommits.getFirst();
+    }
+
+    /** Followers that are more than a second behind are served from the disk. */
+    private void forgetEntries() {
+        long applied = engine.division().getInfo().getLastAppliedIndex();
+        long sent = engine.appenders().stream()
+                .mapToLong(appender -> appender.getFollower().getNextIndex() - 1)
+                .min()
+                .orElse(applied);
+        long settled = recentCommits.isEmpty() ? applied : recentCommits.getFirst();
+        engine.internals().entries().forgetThrough(Math.min(applied, Math.max(sent, settled)));
+    }
+
+    private void standIfLeaderIsSilent() {
+        long lastHeardNs = engine.inbound().heardNs();
+        silentTicks = lastHeardNs == heardNs ? silentTicks + 1 : 0;
+        heardNs = lastHeardNs;
+        if (silentTicks == SILENT_TICKS_TO_STAND) {
+            giveUpLeader();
+        }
+    }
+
+    void giveUpLeader() {
+        takeover.giveUpLeader();
+    }
+
+    private void logChanges() {
+        ReplicaStatus now = status();
+        if (logged != null
+                && logged.term() == now.term()
+                && Objects.equals(logged.leader(), now.leader())
+                && logged.current() == now.current()
+                && logged.loading() == now.loading()) {
+            return;
+        }
+        logged = now;
+        String state = now.current() ? "current" : now.loading() ? "voting, and loading" : "behind";
+        if (now.leader() == null) {
+            LOG.info("{} has no leader", now.group());
+        } else {
+            LOG.info("{} is led by {} in term {}; this replica is {}", now.group(), now.leader(), now.term(), state);
+        }
+    }
+
+    /** Ratis checks this only while the leader is idle, so one that keeps appending would never step down. */
+    private void stepDownIfCutOff() {
+        RaftConfiguration configuration = engine.division().getRaftConf();
+        long silent = engine.appenders().stream()
+                .filter(appender -> !appender.isAnswering() && configuration.getPeer(appender.getFollowerId()) != null)
+                .count();
+        if (silent > 0 && silent * 2 >= configuration.getAllPeers().size()) {
+            stepDown(() -> handOver(null));
+        }
+    }
+
+    /**
+     * Ratis commits nothing that the leader has not synced itself, so its disk alone could hold up the group. Each tick at
+     * which all its followers are well ahead of it is a strike, and each other tick takes one back.
+     */
+    private void handOverIfDiskIsSlow() {
+        Optional<Appender> slowest = engine.appenders().stream()
+                .min(Comparator.comparingLong(appender -> appender.getFollower().getMatchIndex()));
+        if (slowest.isEmpty()) {
+            return;
+        }
+        recentlyHeld.addLast(slowest.get().getFollower().getMatchIndex());
+        boolean behind = recentlyHeld.size() > SLOW_DISK_TICKS
+                && engine.division().getRaftLog().getFlushIndex() < recentlyHeld.removeFirst();
+        slowDiskStrikes = Math.max(0, slowDiskStrikes + (behind ? 1 : -1));
+        if (slowDiskStrikes >= SLOW_DISK_STRIKES) {
+            slowDiskStrikes = SLOW_DISK_STRIKES;
+            stepDown(() -> Succession.preparedFollowers(engine)
+                    .thenCompose(prepared -> prepared.isEmpty()
+                            ? CompletableFuture.completedFuture(null)
+                            : handOver(prepared.get(0).replica())));
+        }
+    }
+
+    private void stepDown(Supplier<CompletableFuture<Void>> how) {
+        if (steppingDown.compareAndSet(false, true)) {
+            how.get().whenComplete((done, failure) -> steppingDown.set(false));
+        }
+    }
+
+    private CompletableFuture<Void> handOver(@Nullable ReplicaId successor) {
+        return replica.host().inBackground(() -> engine.handOver(successor)).thenCompose(outcome -> outcome);
+    }
+
+    /** One round of reports: it feeds the gate, and tells a replica without a leader whether it has been removed. */
+    void askPeers() {
+        if (!asking.compareAndSet(false, true)) {
+            return;
+        }
+        Set<String> nodes = new HashSet<>(ReplicaId.nodesOf(engine.members()));
+        nodes.addAll(ReplicaId.nodesOf(replica.identity().members()));
+        nodes.addAll(newestNodes);
+        nodes.addAll(replica.hints());
+        nodes.remove(replica.host().node());
+        Gate gate = replica.gate();
+        replica.host()
+                .peers()
+                .reports(
+                        new Peers.Question(
+                                replica.group(),
+                                replica.id(),
+                                replica.promises().incarnation()),
+                        nodes)
+                .thenAccept(reports -> weigh(reports, gate))
+                .whenComplete((done, failure) -> asking.set(false));
+    }
+
+    private void weigh(List<Report> answers, Gate gate) {
+        List<Report> reports = new ArrayList<>(answers);
+        reports.add(engine.report());
+        Report.newest(reports).ifPresent(newest -> newestNodes = ReplicaId.nodesOf(newest.members()));
+        Report.newest(reports.stream()
+                        .filter(report -> report.excludes(replica.id()))
+                        .toList())
+                .ifPresentOrElse(replica::removedBy, () -> {
+                    if (replica.promises().weigh(answers, engine.members(), gate)) {
+                        gate.weigh(reports);
+                    }
+                });
+    }
+}

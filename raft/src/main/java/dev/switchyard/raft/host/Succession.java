@@ -1,0 +1,77 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
+import dev.switchyard.raft.message.Wire;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+
+/**
+ * Replaces a leader that was elected for its log but cannot serve yet, once a follower has that log and could. Ratis
+ * refuses to hand over from such a leader, so this asks the follower to stand, which is all that a handover does.
+ */
+final class Succession {
+    /** An ordinary new leader replays for less than this, and another election would only add to the wait. */
+    private static final int REPLAY_TICKS = 4;
+
+    private final Engine engine;
+    private final AtomicBoolean asking = new AtomicBoolean();
+    private int idleTicks;
+
+    Succession(Engine engine) {
+        this.engine = engine;
+    }
+
+    void tick() {
+        idleTicks = isIdleLeader() ? idleTicks + 1 : 0;
+        int patience = engine.loading().isPrepared() ? REPLAY_TICKS : 0;
+        if (idleTicks > patience && asking.compareAndSet(false, true)) {
+            preparedFollowers(engine).thenCompose(this::choose).whenComplete((done, failure) -> asking.set(false));
+        }
+    }
+
+    /** The reports of those to whom a leader may hand over: any other would hand straight back. */
+    static CompletableFuture<List<Report>> preparedFollowers(Engine engine) {
+        List<ReplicaId> answering = engine.appenders().stream()
+                .filter(Appender::isAnswering)
+                .map(Appender::followerId)
+                .toList();
+        return engine.replica()
+                .host()
+                .peers()
+                .reports(engine.replica().group(), ReplicaId.nodesOf(answering))
+                .thenApply(reports -> reports.stream()
+                        .filter(peer ->
+                                peer.replica() != null && answering.contains(peer.replica()) && !peer.unprepared())
+                        .toList());
+    }
+
+    private boolean isIdleLeader() {
+        return engine.division().getInfo().isLeader() && engine.replica().leadingTerm() == 0;
+    }
+
+    private CompletableFuture<?> choose(List<Report> reports) {
+        Report own = engine.report();
+        for (Appender appender : engine.appenders()) {
+            boolean better = reports.stream()
+                    .filter(peer -> appender.followerId().equals(peer.replica())
+                            && peer.last().equals(own.last()))
+                    .anyMatch(peer -> own.unprepared()
+                            || peer.appliedIndex() >= own.last().index());
+            if (better && isIdleLeader()) {
+                var stand = StartLeaderElectionRequestProto.newBuilder()
+                        .setServerRequest(Wire.header(
+                                engine.replica().group(), engine.replica().id(), appender.followerId()))
+                        .setLeaderLastEntry(own.last().toTermIndex().toProto());
+                return engine.replica()
+                        .host()
+                        .peers()
+                        .call(appender.followerId().node(), Peers.STAND, Peers.PROMPT, Wire.encode(stand.build()));
+            }
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+}

@@ -1,0 +1,104 @@
+package dev.switchyard.raft.internals;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.ratis.metrics.LongCounter;
+import org.apache.ratis.metrics.MetricRegistries;
+import org.apache.ratis.metrics.MetricRegistryInfo;
+import org.apache.ratis.metrics.RatisMetricRegistry;
+import org.apache.ratis.metrics.Timekeeper;
+import org.apache.ratis.util.TimeDuration;
+
+/** Turns off Ratis's metrics, which nobody reads and which sample dozens of timers for each entry. */
+public final class NoRatisMetrics extends MetricRegistries {
+    private enum Nothing implements Timekeeper, Timekeeper.Context, LongCounter {
+        INSTANCE;
+
+        @Override
+        public Context time() {
+            return this;
+        }
+
+        @Override
+        public long stop() {
+            return 0;
+        }
+
+        @Override
+        public void inc(long count) {}
+
+        @Override
+        public void dec(long count) {}
+
+        @Override
+        public long getCount() {
+            return 0;
+        }
+    }
+
+    private record Registry(MetricRegistryInfo info) implements RatisMetricRegistry {
+        @Override
+        public Timekeeper timer(String name) {
+            return Nothing.INSTANCE;
+        }
+
+        @Override
+        public LongCounter counter(String name) {
+            return Nothing.INSTANCE;
+        }
+
+        @Override
+        public boolean remove(String name) {
+            return true;
+        }
+
+        @Override
+        public <T> void gauge(String name, Supplier<Supplier<T>> gauge) {}
+
+        @Override
+        public MetricRegistryInfo getMetricRegistryInfo() {
+            return info;
+        }
+    }
+
+    @Override
+    public RatisMetricRegistry create(MetricRegistryInfo info) {
+        return new Registry(info);
+    }
+
+    @Override
+    public Optional<RatisMetricRegistry> get(MetricRegistryInfo info) {
+        return Optional.of(create(info));
+    }
+
+    @Override
+    public boolean remove(MetricRegistryInfo info) {
+        return true;
+    }
+
+    @Override
+    public Set<MetricRegistryInfo> getMetricRegistryInfos() {
+        return Set.of();
+    }
+
+    @Override
+    public Collection<RatisMetricRegistry> getMetricRegistries() {
+        return List.of();
+    }
+
+    @Override
+    public void clear() {}
+
+    @Override
+    public void addReporterRegistration(Consumer<RatisMetricRegistry> start, Consumer<RatisMetricRegistry> stop) {}
+
+    @Override
+    public void enableJmxReporter() {}
+
+    @Override
+    public void enableConsoleReporter(TimeDuration period) {}
+}

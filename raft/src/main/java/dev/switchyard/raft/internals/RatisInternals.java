@@ -1,0 +1,113 @@
+package dev.switchyard.raft.internals;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.AwaitForSignal;
+import org.apache.ratis.util.JvmPauseMonitor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What Ratis has no setting or public method for, so that it takes reflection on a started server. If an upgrade renames
+ * a member, every replica fails to open.
+ */
+public final class RatisInternals {
+    private final EntryCache entries;
+
+    /**
+     * @param applier replaces the signal that wakes the thread which applies entries
+     * @param inline whether the calling thread should finish an append itself, and spare the server's own a wake-up
+     */
+    public RatisInternals(
+            RaftServer server, RaftServer.Division division, AwaitForSignal applier, BooleanSupplier inline) {
+        try {
+            // It only makes a leader step down after a pause, which ReplicaTicker does too.
+            ((JvmPauseMonitor) read(server, "pauseMonitor")).stop();
+            Object updater = ((Supplier<?>) read(read(division, "state"), "stateMachineUpdater")).get();
+            field(updater, "awaitForSignal").set(updater, applier);
+            Field pool = field(division, "serverExecutor");
+            pool.set(division, new Shortcut((ExecutorService) pool.get(division), inline));
+            entries = new EntryCache(division);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("This is not the release of Ratis that Switchyard was built for", e);
+        }
+    }
+
+    public EntryCache entries() {
+        return entries;
+    }
+
+    static Method method(Class<?> owner, String name, Class<?>... parameters) throws NoSuchMethodException {
+        Method method = owner.getDeclaredMethod(name, parameters);
+        method.setAccessible(true);
+        return method;
+    }
+
+    public static @Nullable Object call(Method method, Object owner, Object... arguments) {
+        try {
+            return method.invoke(owner, arguments);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("Ratis failed in " + method.getName(), e);
+        }
+    }
+
+    public static Object read(Object owner, String name) throws ReflectiveOperationException {
+        return field(owner, name).get(owner);
+    }
+
+    private static Field field(Object owner, String name) throws NoSuchFieldException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+
+    private static final class Shortcut extends AbstractExecutorService {
+        private final ExecutorService pool;
+        private final BooleanSupplier inline;
+
+        Shortcut(ExecutorService pool, BooleanSupplier inline) {
+            this.pool = pool;
+            this.inline = inline;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            if (inline.getAsBoolean()) {
+                task.run();
+            } else {
+                pool.execute(task);
+            }
+        }
+
+        @Override
+        public void shutdown() {
+            pool.shutdown();
+        }
+
+        @Override
+        public List<Runnable> shutdownNow() {
+            return pool.shutdownNow();
+        }
+
+        @Override
+        public boolean isShutdown() {
+            return pool.isShutdown();
+        }
+
+        @Override
+        public boolean isTerminated() {
+            return pool.isTerminated();
+        }
+
+        @Override
+        public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+            return pool.awaitTermination(timeout, unit);
+        }
+    }
+}

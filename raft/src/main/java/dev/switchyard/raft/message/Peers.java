@@ -1,0 +1,81 @@
+package dev.switchyard.raft.message;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.transport.Rpc;
+import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcException.Kind;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The methods between replica hosts, called by node name. */
+public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
+    public static final int APPEND = 1;
+    public static final int VOTE = 2;
+    public static final int STAND = 3;
+    public static final int REPORT = 4;
+    public static final int INVITE = 5;
+    public static final int OFFER_SNAPSHOT = 6;
+    public static final int READ_SNAPSHOT = 7;
+    public static final int MOVE = 8;
+    public static final int READ_ENTRIES = 9;
+    public static final int HOLD = 10;
+    public static final int TERM = 11;
+
+    public static final Duration PROMPT = Duration.ofSeconds(2);
+    public static final Duration PATIENT = Duration.ofSeconds(30);
+
+    /** @param incarnation the asker's, if the other should note it */
+    public record Question(
+            GroupId group,
+            @Nullable ReplicaId asker,
+            @Nullable Long incarnation) {
+        public Question(GroupId group) {
+            this(group, null, null);
+        }
+    }
+
+    public record Reports(List<Report> reports) {}
+
+    /** @param inviter the leader's report, which also ends any earlier replica of the group on that node */
+    public record Invite(GroupId group, ReplicaId id, Report inviter) {}
+
+    public record SnapshotOffer(GroupId group, ReplicaId to, String from, Manifest manifest) {}
+
+    public record SnapshotRead(GroupId group, long index, String file, long offset) {}
+
+    public record EntriesRead(GroupId group, long from, long to) {}
+
+    public record Move(GroupId group, List<String> nodes) {}
+
+    public CompletableFuture<Bytes> call(String node, int method, Duration timeout, Bytes... body) {
+        String address = addresses.apply(node);
+        return address == null
+                ? CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, node + " has no known address"))
+                : rpc.call(address, method, timeout, body);
+    }
+
+    /** What these nodes hold of a group. Those that do not answer add nothing. */
+    public CompletableFuture<List<Report>> reports(GroupId group, Collection<String> nodes) {
+        return reports(new Question(group), nodes);
+    }
+
+    public CompletableFuture<List<Report>> reports(Question question, Collection<String> nodes) {
+        CompletableFuture<List<Report>> all = CompletableFuture.completedFuture(List.of());
+        for (String node : nodes) {
+            CompletableFuture<List<Report>> one = call(node, REPORT, PROMPT, Json.encode(question))
+                    .thenApply(reply -> Json.decode(reply, Reports.class).reports())
+                    .exceptionally(silent -> List.of());
+            all = all.thenCombine(
+                    one,
+                    (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
+        }
+        return all;
+    }
+}

@@ -1,0 +1,56 @@
+package dev.switchyard.raft.message;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica holds, as told to a peer's gate.
+ *
+ * @param replica null in a tombstone, which repeats the report that ended a replica and so names its successors
+ * @param members of its newest configuration, both sides of it during a change
+ * @param settledIndex that configuration's index if it is known to be committed and is not a change; otherwise -1
+ * @param unprepared whether its machine cannot lead yet
+ * @param busy whether its node is loading any replica
+ * @param heir whether control wants it to lead next
+ * @param leaderLost whether it has given its leader up. These five only choose between leaders that are safe.
+ * @param incarnation its own, and in {@code incarnations} those that it knows of its peers; see {@code Promises}
+ */
+public record Report(
+        @Nullable ReplicaId replica,
+        long term,
+        Position last,
+        List<ReplicaId> members,
+        long settledIndex,
+        long appliedIndex,
+        boolean unprepared,
+        boolean busy,
+        boolean heir,
+        boolean leaderLost,
+        @Nullable Long incarnation,
+        Map<String, Long> incarnations) {
+    public Report(@Nullable ReplicaId replica, long term, Position last, List<ReplicaId> members, long settledIndex) {
+        this(replica, term, last, members, settledIndex, 0, false, false, false, false, null, Map.of());
+    }
+
+    public static Optional<Report> newest(List<Report> reports) {
+        return reports.stream()
+                .filter(report -> !report.members.isEmpty())
+                .max(Comparator.comparing(Report::last).thenComparingLong(Report::settledIndex));
+    }
+
+    /** Whether this proves that the id is not a member and never will be again. */
+    public boolean excludes(ReplicaId id) {
+        // A node is invited again only under a committed configuration that lacks it. That shows even after a full
+        // restart, when nobody knows yet what is committed.
+        boolean succeeded =
+                members.stream().anyMatch(member -> member.node().equals(id.node()) && member.since() > id.since());
+        return succeeded || (settledIndex >= id.since() && !members.contains(id));
+    }
+
+    public Report asTombstone() {
+        return new Report(null, term, last, members, settledIndex);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.switchyard.raft.store;
+
+import dev.switchyard.raft.Replica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+
+/** One file of a log, with the indexes that its name promises. */
+public record LogFile(Path path, long first, long last) {
+    public static final int MAX_STORED_ENTRY_BYTES = Replica.MAX_ENTRY_BYTES + 1024;
+    public static final int MAX_SEGMENT_BYTES = 16 << 20;
+
+    /** The last index of the file that is being written. */
+    static final long OPEN = Long.MAX_VALUE;
+
+    public static final class DamagedException extends IOException {
+        DamagedException(String message) {
+            super(message);
+        }
+    }
+
+    public boolean holds(long index) {
+        return first <= index && index <= last;
+    }
+
+    /** About that many bytes of entries, and at least one unless the open file ends first. */
+    public List<LogEntryProto> read(long from, long to, int maxBytes) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        try (SegmentReader reader = new SegmentReader(path)) {
+            reader.skip(from - first);
+            long bytes = 0;
+            for (long index = from; index <= Math.min(to, last) && (entries.isEmpty() || bytes < maxBytes); index++) {
+                LogEntryProto entry = reader.next();
+                if (entry == null && last == OPEN) {
+                    break;
+                }
+                if (entry == null || entry.getIndex() != index) {
+                    throw new DamagedException(path + " is damaged at or before entry " + index);
+                }
+                entries.add(entry);
+                bytes += entry.getSerializedSize();
+            }
+        }
+        return entries;
+    }
+
+    /** The part before the first damage, which ends before index {@code next}. */
+    public record Intact(long next, long bytes) {}
+
+    public Intact check() throws IOException {
+        try (SegmentReader reader = new SegmentReader(path)) {
+            Intact intact = new Intact(first, reader.goodBytes());
+            for (var entry = reader.next();
+                    entry != null && entry.getIndex() == intact.next && intact.next <= last;
+                    entry = reader.next()) {
+                intact = new Intact(intact.next + 1, reader.goodBytes());
+            }
+            return intact;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.switchyard.raft.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
+import dev.switchyard.raft.message.Wire;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One group's folder on this node: who its replica is, its log and snapshots, and a tombstone if one has left. */
+public record ReplicaFolder(Path path, GroupId group) {
+    /** @param members the configuration to assume until the log gives one; empty for an invited replica */
+    public record Identity(ReplicaId id, List<ReplicaId> members) {}
+
+    @Nullable
+    public Identity identity() throws IOException {
+        return Disk.readRecord(path.resolve("identity"), Identity.class);
+    }
+
+    @Nullable
+    public Report tombstone() throws IOException {
+        return Disk.readRecord(path.resolve("tombstone"), Report.class);
+    }
+
+    /** Starts a replica. The identity comes last, so that a crash leaves either a whole replica or none. */
+    public void create(Identity identity, Disk.Step fill) throws IOException {
+        Disk.createFolder(path);
+        deleteData();
+        fill.run();
+        Disk.writeRecord(path.resolve("identity"), identity);
+    }
+
+    /** An earlier release would take the log's archived part for lost, and so drop the rest. */
+    public void barEarlierReleases(Identity identity) throws IOException {
+        Disk.upgradeRecord(path.resolve("identity"), identity);
+    }
+
+    public void bury(Report successors) throws IOException {
+        Disk.writeRecord(path.resolve("tombstone"), successors);
+        Files.deleteIfExists(path.resolve("identity"));
+        Disk.sync(path);
+        deleteData();
+    }
+
+    private void deleteData() throws IOException {
+        for (Path folder : List.of(storage(), snapshots(), archive(), bookmarks())) {
+            Disk.discard(folder);
+        }
+    }
+
+    /** Exists while a run has not yet checked its snapshot. Damage may have ended that run, so the next one checks first. */
+    public Path uncheckedMark() {
+        return path.resolve("unchecked");
+    }
+
+    public Path archive() {
+        return path.resolve("archive");
+    }
+
+    public Path bookmarks() {
+        return path.resolve("bookmarks");
+    }
+
+    public Path snapshots() {
+        return path.resolve("snapshots");
+    }
+
+    /** Ratis's storage directory. */
+    public Path storage() {
+        return path.resolve("log");
+    }
+
+    public Path segments() {
+        return storage().resolve(Wire.uuidOf(group).toString()).resolve("current");
+    }
+
+    /** Sets the two files that Ratis keeps beside the log, neither of which has a checksum. */
+    public void prepare(Bookmarks.@Nullable Bookmark start) throws IOException {
+        Path termAndVote = segments().resolve("raft-meta");
+        String stored = Files.exists(termAndVote) ? new String(Files.readAllBytes(termAndVote), UTF_8) : "";
+        if (!stored.matches("(?s)(?=.*(^|\n)term=\\d{1,18}\n)(?=.*(^|\n)votedFor=)(?!.*\\\\u)[\\s\\p{Graph}]*")) {
+            // The gate makes a forgotten term or vote harmless.
+            Disk.replace(termAndVote, Bytes.of("term=0\nvotedFor=\n".getBytes(UTF_8)));
+        }
+        Path configuration = segments().resolve("raft-meta.conf");
+        if (start == null) {
+            Files.deleteIfExists(configuration);
+        } else {
+            Disk.replace(configuration, Wire.encode(start.configuration()));
+        }
+    }
+}

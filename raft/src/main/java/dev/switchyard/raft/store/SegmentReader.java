@@ -1,0 +1,106 @@
+package dev.switchyard.raft.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.raft.message.Wire;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one of Ratis's log files in order: a header, then for each entry a varint length, the protobuf and a CRC32C of
+ * both. Ratis's own reader can only load a whole file into its cache, and cannot say where the damage starts.
+ */
+public final class SegmentReader implements AutoCloseable {
+    private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
+
+    private final DataInputStream input;
+    private final boolean headed;
+    private long goodBytes;
+
+    public SegmentReader(Path file) throws IOException {
+        input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
+        headed = Arrays.equals(input.readNBytes(HEADER.length), HEADER);
+        goodBytes = HEADER.length;
+    }
+
+    public static byte[] header() {
+        return HEADER.clone();
+    }
+
+    /** An entry as a file holds it. */
+    public static byte[] framed(LogEntryProto entry) {
+        Encoder out = new Encoder().putBytes(Wire.encode(entry));
+        CRC32C crc = new CRC32C();
+        crc.update(out.array(), 0, out.size());
+        return ByteBuffer.allocate(out.size() + Integer.BYTES)
+                .put(out.array(), 0, out.size())
+                .putInt((int) crc.getValue())
+                .array();
+    }
+
+    /** The next entry; null at the end of the file or at the first damage. */
+    @Nullable
+    public LogEntryProto next() throws IOException {
+        try {
+            int length = nextLength();
+            if (length <= 0) {
+                return null;
+            }
+            Encoder prefix = new Encoder().putVarint(length);
+            byte[] entry = new byte[length];
+            input.readFully(entry);
+            CRC32C crc = new CRC32C();
+            crc.update(prefix.array(), 0, prefix.size());
+            crc.update(entry);
+            if (input.readInt() != (int) crc.getValue()) {
+                return null;
+            }
+            goodBytes += prefix.size() + length + Integer.BYTES;
+            CodedInputStream aliasing = UnsafeByteOperations.unsafeWrap(entry).newCodedInput();
+            aliasing.enableAliasing(true);
+            return LogEntryProto.parseFrom(aliasing);
+        } catch (EOFException | InvalidProtocolBufferException torn) {
+            return null;
+        }
+    }
+
+    /** Passes over entries unchecked. Damage among them shows in what {@link #next} returns. */
+    public void skip(long entries) throws IOException {
+        try {
+            for (long i = 0; i < entries; i++) {
+                input.skipNBytes((long) nextLength() + Integer.BYTES);
+            }
+        } catch (EOFException | InvalidProtocolBufferException torn) {
+            input.transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    private int nextLength() throws IOException {
+        int length = headed ? CodedInputStream.readRawVarint32(input.readUnsignedByte(), input) : 0;
+        return length < 0 || length > LogFile.MAX_STORED_ENTRY_BYTES ? 0 : length;
+    }
+
+    /** Where the last entry that {@link #next} returned ends, if none was skipped. */
+    long goodBytes() {
+        return goodBytes;
+    }
+
+    @Override
+    public void close() throws IOException {
+        input.close();
+    }
+}

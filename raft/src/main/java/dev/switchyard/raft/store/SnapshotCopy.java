@@ -1,0 +1,62 @@
+package dev.switchyard.raft.store;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.message.Manifest;
+import dev.switchyard.raft.message.Peers;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+
+/** Pulls a leader's snapshot into a draft, and checks it. It blocks. */
+public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots snapshots) {
+    /** Asks the leader to check its own copy, in place of a chunk. */
+    public static final long SUSPECT = -1;
+
+    public Path run() throws IOException {
+        Path draft = snapshots.newDraft();
+        try {
+            for (Manifest.Part part : offer.manifest().files()) {
+                copy(part, Snapshots.filesIn(draft));
+            }
+            return draft;
+        } catch (IOException | RuntimeException e) {
+            Disk.delete(draft);
+            throw e;
+        }
+    }
+
+    private void copy(Manifest.Part part, Path folder) throws IOException {
+        Path file = folder.resolve(part.name());
+        CRC32C crc = new CRC32C();
+        long size = 0;
+        try (OutputStream output = Files.newOutputStream(file)) {
+            while (size < part.size()) {
+                Bytes chunk = read(part, size).join();
+                if (chunk.isEmpty()) {
+                    break;
+                }
+                output.write(chunk.array(), chunk.offset(), chunk.length());
+                crc.update(chunk.array(), chunk.offset(), chunk.length());
+                size += chunk.length();
+            }
+        }
+        if (!part.matches(size, crc.getValue())) {
+            read(part, SUSPECT).join();
+            String fault =
+                    size < part.size() ? " ends early; a newer snapshot may have replaced it" : " fails its checksum";
+            throw new IOException(part.name() + " from " + offer.from() + fault);
+        }
+        Disk.sync(file);
+    }
+
+    private CompletableFuture<Bytes> read(Manifest.Part part, long offset) {
+        var request =
+                new Peers.SnapshotRead(offer.group(), offer.manifest().last().index(), part.name(), offset);
+        return peers.call(offer.from(), Peers.READ_SNAPSHOT, Peers.PATIENT, Json.encode(request));
+    }
+}

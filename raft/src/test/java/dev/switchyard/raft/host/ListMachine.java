@@ -1,0 +1,151 @@
+package dev.switchyard.raft.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.raft.Replica;
+import dev.switchyard.raft.ReplicatedMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps every entry's text, and the calls that it got. */
+final class ListMachine implements ReplicatedMachine {
+    private static final String FILE = "entries";
+
+    final Replica replica;
+    private final Hindrances hindrances;
+    private final NavigableMap<Long, String> entries = new TreeMap<>();
+    private final Set<Long> bookmarks = new HashSet<>();
+    private List<String> restored = List.of();
+    volatile int applied;
+    volatile boolean leading;
+    volatile boolean removed;
+
+    /** What a test can hold a node's machines up with, across its restarts. */
+    static final class Hindrances {
+        volatile @Nullable Preparation preparation;
+        volatile CompletableFuture<Void> applying = CompletableFuture.completedFuture(null);
+        volatile Runnable onRestore = () -> {};
+        volatile Set<String> checkedOnRead = Set.of();
+    }
+
+    ListMachine(Replica replica, Hindrances hindrances) {
+        this.replica = replica;
+        this.hindrances = hindrances;
+    }
+
+    @Override
+    public boolean checksOnRead(String fileName) {
+        return hindrances.checkedOnRead.contains(fileName);
+    }
+
+    @Override
+    public @Nullable Preparation preparation() {
+        return hindrances.preparation;
+    }
+
+    /** An entry is its text, a newline, and padding. */
+    static Bytes entry(String text, int padding) {
+        byte[] head = (text + "\n").getBytes(UTF_8);
+        return Bytes.of(Arrays.copyOf(head, head.length + padding));
+    }
+
+    static String textOf(Bytes entry) {
+        String head = new String(entry.array(), entry.offset(), Math.min(64, entry.length()), UTF_8);
+        return head.substring(0, head.indexOf('\n'));
+    }
+
+    @Override
+    public synchronized void restore(Path snapshot, long index) throws IOException {
+        hindrances.onRestore.run();
+        restored = snapshot == null ? List.of() : Files.readAllLines(snapshot.resolve(FILE));
+    }
+
+    @Override
+    public synchronized long resume(List<Replica.Entry> stored) {
+        Replica.Entry newest = stored.isEmpty() ? null : stored.get(stored.size() - 1);
+        entries.clear();
+        for (String line : newest == null
+                ? restored
+                : new String(newest.bytes().copy(), UTF_8).lines().toList()) {
+            entries.put(Long.parseLong(line.substring(0, line.indexOf(' '))), line.substring(line.indexOf(' ') + 1));
+        }
+        return newest == null ? -1 : newest.index();
+    }
+
+    @Override
+    public void apply(long index, Bytes entry) {
+        hindrances.applying.join();
+        add(index, entry);
+    }
+
+    private synchronized void add(long index, Bytes entry) {
+        assertThat(entries.tailMap(index)).as("entries come once and in order").isEmpty();
+        if (textOf(entry).equals("poison")) {
+            throw new IllegalStateException("poisoned");
+        }
+        entries.put(index, textOf(entry));
+        applied++;
+    }
+
+    @Override
+    public void leading(boolean now) {
+        assertThat(now).isNotEqualTo(leading);
+        leading = now;
+    }
+
+    @Override
+    public void close(boolean wasRemoved) {
+        removed = wasRemoved;
+    }
+
+    synchronized List<String> texts() {
+        return List.copyOf(entries.values());
+    }
+
+    /** The texts in the replica's log, which must not be trimmed. */
+    List<String> readBack() throws IOException {
+        List<String> read = new ArrayList<>();
+        for (var batch = replica.read(0, 500_000);
+                !batch.isEmpty();
+                batch = replica.read(batch.get(batch.size() - 1).index() + 1, 500_000)) {
+            batch.forEach(entry -> read.add(textOf(entry.bytes())));
+        }
+        return read;
+    }
+
+    private List<String> linesThrough(long index) {
+        return entries.headMap(index, true).entrySet().stream()
+                .map(entry -> entry.getKey() + " " + entry.getValue())
+                .toList();
+    }
+
+    synchronized CompletableFuture<Void> bookmark() {
+        long index = entries.lastKey();
+        bookmarks.add(index);
+        Bytes state = Bytes.of(String.join("\n", linesThrough(index)).getBytes(UTF_8));
+        return replica.bookmark(index, state, Set.copyOf(bookmarks));
+    }
+
+    /** Trims all but the last few entries. */
+    synchronized CompletableFuture<Void> trimKeeping(int count) {
+        long index = List.copyOf(entries.keySet()).get(entries.size() - 1 - count);
+        List<String> lines = linesThrough(index);
+        return replica.trim(index, folder -> {
+            Files.write(folder.resolve(FILE), lines);
+            Files.write(folder.resolve("bulk"), new byte[2_500_000]);
+            Files.createFile(folder.resolve("empty"));
+        });
+    }
+}

@@ -1,0 +1,225 @@
+package dev.switchyard.raft.host;
+
+import static dev.switchyard.raft.host.Hosts.ABC;
+import static dev.switchyard.raft.host.Hosts.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.store.Snapshots;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoadingTest {
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+    private Hosts hosts;
+    private String leader;
+    private String slow;
+    private String other;
+
+    @BeforeEach
+    void found(@TempDir Path root) throws IOException {
+        hosts = new Hosts(root).found();
+        hosts.append(5, 100);
+        hosts.assertAllHeldBy(ABC);
+        leader = hosts.leader();
+        slow = hosts.followers().get(0);
+        other = hosts.followers().get(1);
+    }
+
+    @AfterEach
+    void close() {
+        release.complete(null);
+        hosts.close();
+    }
+
+    @Test
+    void aLoadingReplicaAcknowledgesAndVotesButDoesNotLeadEvenWithTheLongestLog() throws IOException {
+        restartUnprepared(slow);
+        await("it follows", () -> hosts.status(slow).loading());
+        hosts.isolate(other);
+        hosts.append(5, 100);
+        assertThat(hosts.status(slow).current()).isFalse();
+
+        assertOtherTakesOverWithNothingLost();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGroupWhoseReplicasAllLoadWaitsQuietlyAndIsLedByTheFirstToFinish(boolean electedFinishes) throws IOException {
+        hosts.stopAll();
+        Map<String, CompletableFuture<Void>> loads = new HashMap<>();
+        for (String name : ABC) {
+            loads.put(name, release.copy());
+            hosts.hindrances(name).preparation = loads.get(name)::join;
+            hosts.start(name);
+        }
+        assertElectionsEnd("a");
+        String elected = hosts.status("a").leader();
+        String first = ABC.stream()
+                .filter(name -> name.equals(elected) == electedFinishes)
+                .findFirst()
+                .orElseThrow();
+        loads.get(first).complete(null);
+        assertThat(hosts.leader()).isEqualTo(first);
+        hosts.append(5, 100);
+    }
+
+    @Test
+    void replicasThatAllReplayDoNotPassLeadershipAround() {
+        hosts.hindrances(slow).applying = release;
+        hosts.hindrances(other).applying = release;
+        hosts.append(5, 100);
+        hosts.stop(leader);
+        await("one is elected", () -> !leader.equals(hosts.status(slow).leader()));
+        assertElectionsEnd(slow);
+        release.complete(null);
+        hosts.append(5, 100);
+    }
+
+    @Test
+    void aLeaderThatIsStillReplayingGivesWayToAFollowerThatIsNot() {
+        hosts.hindrances(slow).applying = release;
+        hosts.isolate(other);
+        hosts.append(5, 100);
+        assertOtherTakesOverWithNothingLost();
+    }
+
+    @Test
+    void aLoadingReplicaKeepsItsLog() throws IOException {
+        restartUnprepared(slow);
+        hosts.append(5, 100);
+        await("it has applied all", () -> hosts.machine(slow).texts().equals(hosts.acknowledged()));
+        hosts.machine(slow).trimKeeping(1).join();
+        assertThat(Disk.list(hosts.replicaFolder(slow).snapshots())).isEmpty();
+    }
+
+    @Test
+    void damageThatAPreparationMeetsReopensTheReplica() throws IOException {
+        AtomicInteger runs = new AtomicInteger();
+        hosts.stop(slow);
+        hosts.hindrances(slow).preparation = () -> {
+            if (runs.incrementAndGet() == 1) {
+                throw new IOException("a file is damaged");
+            }
+        };
+        hosts.start(slow);
+        hosts.assertAllHeldBy(ABC);
+        assertThat(runs).hasValue(2);
+    }
+
+    @Test
+    void aSnapshotThatPassesItsChecksumsButNotThePreparationIsReplaced() throws IOException {
+        hosts.machine(slow).trimKeeping(1).join();
+        hosts.stop(slow);
+        Path file = Snapshots.filesIn(
+                        Disk.list(hosts.replicaFolder(slow).snapshots()).get(0))
+                .resolve("bulk");
+        hosts.hindrances(slow).preparation = () -> {
+            if (Files.exists(file)) {
+                throw new FileSystemException(file.toString());
+            }
+        };
+        hosts.start(slow);
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    @Test
+    void aLeaderThatLeavesItsGroupHandsOverToAReplicaThatCanLead() throws IOException {
+        restartUnprepared(slow);
+        hosts.hindrances("d").preparation = release::join;
+        hosts.start("d");
+        await("it follows", () -> hosts.status(slow).loading());
+        long term = hosts.status(leader).term();
+        hosts.machine(leader).replica.moveTo(List.of(slow, other, "d")).join();
+        assertThat(hosts.leader()).isEqualTo(other);
+        assertThat(hosts.status(other).term()).isEqualTo(term + 1);
+    }
+
+    @Test
+    void aFileThatIsCheckedAfterTheStartIsReplacedBeforeTheReplicaIsCurrent() throws IOException {
+        Path bulk = stopAndDamage("bulk");
+        hosts.start(slow);
+        hosts.assertAllHeldBy(ABC);
+        assertThat(bulk).doesNotExist();
+    }
+
+    @Test
+    void aSnapshotIsMarkedUncheckedFromItsRestoreUntilItsCheck() throws IOException {
+        hosts.machine(slow).trimKeeping(1).join();
+        hosts.stop(slow);
+        Path mark = hosts.replicaFolder(slow).uncheckedMark();
+        CompletableFuture<Boolean> marked = new CompletableFuture<>();
+        hosts.hindrances(slow).checkedOnRead = Set.of("bulk");
+        hosts.hindrances(slow).onRestore = () -> marked.complete(Files.exists(mark));
+        hosts.start(slow);
+        hosts.assertAllHeldBy(ABC);
+        assertThat(marked).isCompletedWithValue(true);
+        assertThat(mark).doesNotExist();
+    }
+
+    @Test
+    void aMachineThatCannotRestoreFromAnUncheckedFileIsRebuilt() throws IOException {
+        stopAndDamage("entries");
+        hosts.start(slow);
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    @Test
+    void aStartAfterOneThatNeverFinishedItsCheckChecksFirst() throws IOException {
+        Path bulk = stopAndDamage("bulk");
+        Files.createFile(hosts.replicaFolder(slow).uncheckedMark());
+        CompletableFuture<Boolean> restoredWithDamage = new CompletableFuture<>();
+        hosts.hindrances(slow).onRestore = () -> restoredWithDamage.complete(Files.exists(bulk));
+        hosts.start(slow);
+        assertThat(restoredWithDamage.join()).isFalse();
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    private void assertOtherTakesOverWithNothingLost() {
+        hosts.stop(leader);
+        hosts.heal();
+        assertThat(hosts.leader()).isEqualTo(other);
+        hosts.append(5, 100);
+        release.complete(null);
+        hosts.assertAllHeldBy(List.of(slow, other));
+    }
+
+    private void assertElectionsEnd(String name) {
+        await("one is elected", () -> hosts.status(name).leader() != null);
+        long term = hosts.status(name).term();
+        hosts.assertNoLeaderIsElected();
+        assertThat(hosts.status(name).term()).isEqualTo(term);
+    }
+
+    private void restartUnprepared(String name) throws IOException {
+        hosts.stop(name);
+        hosts.hindrances(name).preparation = release::join;
+        hosts.start(name);
+    }
+
+    /** The byte is not valid UTF-8, so the machine notices it in the file that it reads. */
+    private Path stopAndDamage(String fileName) throws IOException {
+        hosts.machine(slow).trimKeeping(1).join();
+        hosts.stop(slow);
+        hosts.hindrances(slow).checkedOnRead = Set.of(fileName);
+        Path snapshot = Disk.list(hosts.replicaFolder(slow).snapshots()).get(0);
+        Path file = Snapshots.filesIn(snapshot).resolve(fileName);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[0] = (byte) 0xff;
+        return Files.write(file, bytes);
+    }
+}

@@ -1,0 +1,161 @@
+package dev.switchyard.raft.host;
+
+import static dev.switchyard.raft.host.Hosts.ABC;
+import static dev.switchyard.raft.host.Hosts.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchyard.raft.message.ReplicaId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MoveTest {
+    private static final List<String> ABD = List.of("a", "b", "d");
+    private static final List<String> BDE = List.of("b", "d", "e");
+
+    @TempDir
+    Path root;
+
+    private static void move(Hosts hosts, List<String> nodes) {
+        hosts.machine(hosts.leader()).replica.moveTo(nodes).join();
+        hosts.append(2, 100);
+        hosts.assertAllHeldBy(nodes);
+        assertThat(hosts.status(hosts.leader()).nodes()).containsExactlyInAnyOrderElementsOf(nodes);
+    }
+
+    @Test
+    void deadNodeIsReplacedFromASnapshotAndDeletesItsReplicaWhenItReturns() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(20, 200_000);
+            hosts.assertAllHeldBy(ABC);
+            ABC.forEach(name -> hosts.machine(name).trimKeeping(2).join());
+            hosts.stop("c");
+            hosts.start("d");
+            hosts.append(1, 100);
+            move(hosts, ABD);
+            move(hosts, ABD);
+            hosts.start("c");
+            ListMachine stale = hosts.machine("c");
+            await("c removes its replica", () -> hosts.host("c").replicas().isEmpty());
+            assertThat(stale.removed).isTrue();
+            assertThat(hosts.replicaFolder("c").storage()).doesNotExist();
+        }
+    }
+
+    @Test
+    void leaderCanLeaveAndReturnUnderANewId() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            String leaver = hosts.leader();
+            List<String> others =
+                    Stream.concat(hosts.followers().stream(), Stream.of("d")).toList();
+            hosts.start("d");
+            move(hosts, others);
+            move(hosts, ABC);
+            assertThat(hosts.replicaFolder(leaver).identity().id().since()).isPositive();
+        }
+    }
+
+    @Test
+    void oldDiskAndItsOldPeersCannotReviveADeadConfiguration() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.stop("b");
+            hosts.saveDisk("b");
+            hosts.start("b");
+            hosts.assertAllHeldBy(ABC);
+            hosts.isolate("c");
+            hosts.start("d");
+            hosts.start("e");
+            hosts.append(1, 100);
+            move(hosts, ABD);
+            move(hosts, BDE);
+            await("a leaves a tombstone", () -> hosts.host("a").replicas().isEmpty());
+            hosts.stop("a", "b", "d", "e");
+            hosts.restoreDisk("b");
+            hosts.heal();
+            hosts.start("a");
+            hosts.start("b");
+
+            hosts.assertNoLeaderIsElected();
+            await(
+                    "b waits for the successors",
+                    () -> hosts.status("b").waitingFor().equals(List.of("d", "e")));
+            hosts.start("d");
+            hosts.start("e");
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(BDE);
+        }
+    }
+
+    @Test
+    void wipedNewcomerIsRebuiltUnderItsId() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.start("d");
+            move(hosts, ABD);
+            ReplicaId id = hosts.replicaFolder("d").identity().id();
+            hosts.stop("a", "b", "d");
+            hosts.wipe("d");
+            hosts.start("a");
+            hosts.start("b");
+            hosts.start("d").rejoin(hosts.group, ABC);
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABD);
+            assertThat(hosts.replicaFolder("d").identity().id()).isEqualTo(id);
+        }
+    }
+
+    @Test
+    void diskFromBeforeANodeLeftAndReturnedIsRebuiltWithoutALeader() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.stop("c");
+            hosts.saveDisk("c");
+            hosts.start("c");
+            hosts.start("d");
+            hosts.assertAllHeldBy(ABC);
+            move(hosts, ABD);
+            move(hosts, ABC);
+            hosts.stopAll();
+            hosts.restoreDisk("c");
+            for (String name : ABC) {
+                hosts.start(name);
+            }
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void moveToAnAbsentNodeFailsAndChangesNothing() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            assertThatThrownBy(() -> move(hosts, ABD)).hasMessageContaining("d has no known address");
+            move(hosts, ABC);
+        }
+    }
+
+    @Test
+    void leadershipGoesWhereItIsHanded() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            for (String successor : hosts.followers()) {
+                hosts.machine(hosts.leader()).replica.handOver(successor).join();
+                await(
+                        successor + " alone leads",
+                        () -> ABC.stream().allMatch(name -> hosts.machine(name).leading == name.equals(successor)));
+                hosts.append(1, 100);
+            }
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+}

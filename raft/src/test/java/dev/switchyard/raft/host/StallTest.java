@@ -1,0 +1,124 @@
+package dev.switchyard.raft.host;
+
+import static dev.switchyard.raft.host.Hosts.ABC;
+import static dev.switchyard.raft.host.Hosts.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchyard.raft.internals.RatisInternals;
+import dev.switchyard.raft.store.LogFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
+import org.apache.ratis.util.LifeCycle;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holding a machine's monitor stalls its applies, and holding a log folder's stalls its syncs. */
+class StallTest {
+    @TempDir
+    Path root;
+
+    private static Engine engine(Hosts hosts, String name) {
+        return hosts.host(name).replica(hosts.group).running();
+    }
+
+    private static long cachedEntries(Engine engine) {
+        return LongStream.rangeClosed(0, engine.last().index())
+                .filter(engine::isCached)
+                .count();
+    }
+
+    @Test
+    void leaderWhoseDiskStallsHandsOverAndTheGroupGoesOn() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(5, 100);
+            hosts.assertAllHeldBy(ABC);
+            String slow = hosts.leader();
+            ListMachine stalled = hosts.machine(slow);
+            synchronized (engine(hosts, slow).stored().recent()) {
+                stalled.replica.append(ListMachine.entry("unsynced", 0));
+                await("it gives way", () -> !stalled.leading);
+                assertThat(hosts.leader()).isNotEqualTo(slow);
+                hosts.append(5, 100);
+            }
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void leaderWhoseEverySyncIsSlowHandsOver() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            ListMachine slow = hosts.machine(hosts.leader());
+            LogFolder disk = engine(hosts, hosts.leader()).stored().recent();
+            await("it gives way", () -> {
+                synchronized (disk) {
+                    slow.replica.append(ListMachine.entry("slow", 0));
+                    Hosts.sleep(1_700);
+                }
+                return !slow.leading;
+            });
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void closingWaitsForACloseThatRatisHasBegunItself() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            String name = hosts.followers().get(0);
+            Engine engine = engine(hosts, name);
+            long applied = engine.machine().readableIndex();
+            CompletableFuture<Void> closing;
+            synchronized (hosts.machine(name)) {
+                hosts.append(1, 100);
+                await("it is stuck in an apply", () -> engine.machine().readableIndex() > applied);
+                new Thread(engine.division()::close).start();
+                await(
+                        "Ratis is closing it",
+                        () -> engine.division().getInfo().getLifeCycleState() == LifeCycle.State.CLOSING);
+                closing = engine.replica().host().runInBackground(engine::close);
+                assertThatThrownBy(() -> closing.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            }
+            closing.join();
+            assertThat(engine.division().getInfo().getLifeCycleState()).isEqualTo(LifeCycle.State.CLOSED);
+            hosts.stopAll();
+            hosts.fatal.removeIf(failure -> failure.getMessage().startsWith("Ratis closed"));
+        }
+    }
+
+    @Test
+    void neitherABacklogNorAppliedEntriesStayOnTheHeap() throws IOException, ReflectiveOperationException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            String name = hosts.followers().get(0);
+            Engine behind = engine(hosts, name);
+            await("only the backlog is counted", () -> cachedEntries(behind) == 0);
+            synchronized (hosts.machine(name)) {
+                hosts.append(60, 200_000);
+                long last = engine(hosts, hosts.leader()).last().index();
+                await(
+                        "it has synced the backlog",
+                        () -> behind.division().getRaftLog().getFlushIndex() >= last);
+                assertThat(cachedEntries(behind))
+                        .as("the file being applied and the open one, of five entries each")
+                        .isLessThanOrEqualTo(10);
+                Object transactions = RatisInternals.read(behind.division(), "transactionManager");
+                assertThat((Map<?, ?>) RatisInternals.read(transactions, "contexts"))
+                        .as("each holds its entry")
+                        .hasSizeLessThanOrEqualTo(10);
+            }
+            hosts.assertAllHeldBy(ABC);
+            ABC.forEach(each -> await(each + " caches nothing", () -> cachedEntries(engine(hosts, each)) == 0));
+        }
+    }
+}
