@@ -29,25 +29,19 @@ import org.jspecify.annotations.Nullable;
 public final class EventRouter implements AutoCloseable {
     private static final int MAX_REQUEST_BYTES = 2 << 20;
 
-    // The gap between rounds grows with the last round's cost, so that neither many nodes nor many small
-    // submissions can raise the rate of requests much above 1,000 a second.
-    private static final long GAP_PER_REQUEST_MICROS = 1_000;
-    private static final long GAP_PER_RUN_MICROS = 100;
-    private static final long MIN_GAP_MICROS = Long.getLong("switchyard.gap", 7_500);
-    private static final long MAX_GAP_MICROS = 100_000;
-
     private final Leaders leaders;
     private final Carrier carrier;
     private final RoutingPolicy policy;
     private final ScheduledExecutorService loop;
     private final List<LogQueue> queues = new ArrayList<>();
     private final AtomicLong heldBytes = new AtomicLong();
-    private final Runnable round = TaskLoop.guarded(this::round);
     /** Has no log that lacks a queue. */
     private volatile Partitioner partitioner;
 
     private BooleanSupplier senderWaits = () -> false;
-    private boolean running;
+    /** Rounds of any other beat stop. */
+    private @Nullable RoundBeat beat;
+
     private boolean closed;
 
     /** @param loop best the one that the carrier's sockets use */
@@ -119,40 +113,41 @@ public final class EventRouter implements AutoCloseable {
             split.delivery.refuse(Setback.CLOSED);
             return;
         }
+        boolean wasIdle = heldBytes.get() == 0;
         long nowMs = Loops.nowMs();
         for (int share = 0; share < split.shares(); share++) {
             queues.get(split.partition(share)).intake.add(split, share, nowMs);
         }
-        if (!running) {
-            running = true;
-            loop.execute(round);
+        if (wasIdle) {
+            RoundBeat fresh = new RoundBeat();
+            beat = fresh;
+            loop.execute(TaskLoop.guarded(() -> round(fresh)));
         }
     }
 
-    private void round() {
-        if (stopsIfIdle()) {
+    private void round(RoundBeat own) {
+        if (!goesOn(own)) {
             return;
         }
-        long beganNs = System.nanoTime();
-        long gapMicros = 0;
+        int nodes = 0;
+        int runs = 0;
         try {
             for (Map.Entry<String, List<Flight>> node : departures().entrySet()) {
                 sendAll(node.getKey(), node.getValue());
-                gapMicros += GAP_PER_REQUEST_MICROS
-                        + GAP_PER_RUN_MICROS * node.getValue().size();
+                nodes++;
+                runs += node.getValue().size();
             }
         } catch (RuntimeException bug) {
             giveUpOnAll(); // Nobody waits for ever.
             throw bug;
         } finally {
-            long gapNs = 1_000 * Math.max(MIN_GAP_MICROS, Math.min(MAX_GAP_MICROS, gapMicros));
-            loop.schedule(round, beganNs + gapNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+            long waitMs = own.waitMs(System.currentTimeMillis(), nodes, runs);
+            loop.schedule(TaskLoop.guarded(() -> round(own)), waitMs, TimeUnit.MILLISECONDS);
         }
     }
 
-    private synchronized boolean stopsIfIdle() {
-        running = heldBytes.get() > 0;
-        return !running;
+    private synchronized boolean goesOn(RoundBeat own) {
+        return own == beat && heldBytes.get() > 0;
     }
 
     private synchronized Map<String, List<Flight>> departures() {

@@ -205,10 +205,11 @@ final class LogQueue {
     }
 
     private void recall(Predicate<Flight> which) {
-        for (Flight flight : flights.stream().filter(which).toList()) {
-            land(flight);
-            lastSetback = Setback.UNCONFIRMED;
-            resendOrGiveUp(flight.chunk, Setback.UNCONFIRMED);
+        for (Flight flight : flights.toArray(Flight[]::new)) {
+            if (which.test(flight) && land(flight)) {
+                lastSetback = Setback.UNCONFIRMED;
+                resendOrGiveUp(flight.chunk, Setback.UNCONFIRMED);
+            }
         }
     }
 

@@ -100,8 +100,7 @@ public final class Node implements AutoCloseable {
         MemoryBudget budget = MemoryBudget.ofHeap();
         NodeTls tls = config.tlsFolder() == null ? null : new NodeTls(config.tlsFolder());
         // Apart, so that a flood of clients cannot delay heartbeats.
-        Network peerNetwork =
-                keep(new Network(Integer.getInteger("switchyard.peerLoops", Math.min(4, CORES)), "peers"));
+        Network peerNetwork = keep(Network.withOneLoopFor(8, "peers"));
         Network clientNetwork = keep(new Network(Math.min(8, CORES), "clients"));
         SenderLoops senders = keep(new SenderLoops(Math.min(32, CORES)));
         Readers readers = keep(Readers.start("reads", Math.min(4, CORES + 1)));

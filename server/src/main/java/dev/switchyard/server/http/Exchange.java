@@ -4,8 +4,6 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.transport.Futures;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -30,7 +28,8 @@ final class Exchange {
     private final HttpRequest head;
     private RouteTable.@Nullable Match match;
     private @Nullable Problem refusal;
-    private ByteBuf body = Unpooled.EMPTY_BUFFER;
+    private byte[] body = Bytes.EMPTY.array();
+    private boolean lent;
     private long received;
     private int heldBytes;
     private boolean hopeless;
@@ -84,7 +83,7 @@ final class Exchange {
         if (refusal == null && match != null) {
             try {
                 reserve(match, received + length);
-                body.writeBytes(content);
+                content.readBytes(body, (int) received, length);
             } catch (Problem problem) {
                 refuse(problem);
             }
@@ -107,7 +106,7 @@ final class Exchange {
             if (refusal != null || match == null) {
                 throw Objects.requireNonNull(refusal);
             }
-            Bytes whole = new Bytes(body.array(), body.arrayOffset(), body.writerIndex());
+            Bytes whole = new Bytes(body, 0, (int) received);
             Request request = new Request(match.grant(), match.parameters(), head.headers(), whole, network);
             return match.route().handler().handle(request).exceptionally(Exchange::explain);
         } catch (Problem problem) {
@@ -117,19 +116,27 @@ final class Exchange {
             return CompletableFuture.completedFuture(new Problem(500, "the node's log has the cause").response());
         } finally {
             dropBody(); // As soon as the route has read it, and not only once it has answered.
+            holdOnly((int) Math.min(received, heldBytes));
         }
     }
 
     private void dropBody() {
-        body.release();
-        body = Unpooled.EMPTY_BUFFER;
+        if (lent) {
+            SpareArrays.give(body);
+        }
+        lent = false;
+        body = Bytes.EMPTY.array();
+    }
+
+    private void holdOnly(int bytes) {
+        if (match != null) {
+            match.route().bodies().bytes().give(heldBytes - bytes);
+        }
+        heldBytes = bytes;
     }
 
     void release() {
-        if (match != null) {
-            match.route().bodies().bytes().give(heldBytes);
-        }
-        heldBytes = 0;
+        holdOnly(0);
         dropBody();
     }
 
@@ -157,14 +164,15 @@ final class Exchange {
         }
         if (needed > heldBytes) {
             int capacity = (int) Math.min(max, Math.max(needed, 2L * heldBytes));
+            boolean lends = sendsEvents() && capacity <= Route.LENT_BODY_BYTES;
+            capacity = lends ? SpareArrays.lengthFor(capacity) : capacity;
             matched.route().bodies().takeOrRefuse(capacity - heldBytes);
             heldBytes = capacity;
-            ByteBuf larger = sendsEvents() && capacity <= Route.LENT_BODY_BYTES
-                    ? PooledByteBufAllocator.DEFAULT.heapBuffer(capacity)
-                    : Unpooled.wrappedBuffer(new byte[capacity]).clear();
-            larger.writeBytes(body);
+            byte[] larger = lends ? SpareArrays.take(capacity) : new byte[capacity];
+            System.arraycopy(body, 0, larger, 0, (int) received);
             dropBody();
             body = larger;
+            lent = lends;
         }
     }
 

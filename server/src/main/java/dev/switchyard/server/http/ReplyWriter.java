@@ -1,5 +1,7 @@
 package dev.switchyard.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.switchyard.protocol.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -12,9 +14,11 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +29,9 @@ final class ReplyWriter {
     private static final int SLICE_BYTES = 256 * 1024;
     /** A socket's buffer takes about this much at once. */
     private static final int LARGE_BYTES = 512 * 1024;
+
+    private static final byte[] PLAIN_HEAD =
+            ("HTTP/1.1 200 OK\r\ncontent-type: " + Response.JSON + "\r\ncontent-length: ").getBytes(US_ASCII);
 
     private final ChannelHandlerContext context;
     private final HttpRequest request;
@@ -53,6 +60,10 @@ final class ReplyWriter {
 
     /** Runs {@code then} once all is written, unless the connection is closed. */
     void write(boolean keepAliveWanted, Runnable then) {
+        if (keepAliveWanted && isPlainAnswerToPost()) {
+            writeAtOnce(then);
+            return;
+        }
         // HTTP/1.0 has no chunks, and learns of the end by the close.
         boolean hasChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
         boolean keepAlive = keepAliveWanted && (response.rest() == null || hasChunks);
@@ -79,6 +90,33 @@ final class ReplyWriter {
                 isHead() ? Bytes.EMPTY : response.body(),
                 isHead() ? null : response.rest(),
                 keepAlive ? then : context::close);
+    }
+
+    /** Nearly every reply is one of these. */
+    private boolean isPlainAnswerToPost() {
+        return status() == 200
+                && request.method().equals(HttpMethod.POST)
+                && request.protocolVersion().equals(HttpVersion.HTTP_1_1)
+                && response.contentType().equals(Response.JSON)
+                && response.headers().isEmpty()
+                && response.rest() == null
+                && response.body().length() <= SLICE_BYTES;
+    }
+
+    /** In one buffer, and past the encoder, which would make a dozen objects and two buffers of it. */
+    private void writeAtOnce(Runnable then) {
+        onProgress.run();
+        Bytes body = response.body();
+        byte[] length = (body.length() + "\r\n\r\n").getBytes(US_ASCII);
+        ByteBuf whole = context.alloc()
+                .ioBuffer(PLAIN_HEAD.length + length.length + body.length())
+                .writeBytes(PLAIN_HEAD)
+                .writeBytes(length)
+                .writeBytes(body.array(), body.offset(), body.length());
+        // A closed connection has no encoder, and fails any write.
+        Objects.requireNonNullElse(context.pipeline().context(HttpResponseEncoder.class), context)
+                .writeAndFlush(whole)
+                .addListener(written -> end(written.isSuccess() ? then : context::close));
     }
 
     private boolean isHead() {

@@ -59,7 +59,7 @@ public record Request(Grant grant, Map<String, String> parameters, HttpHeaders h
 
     public boolean flag(String name) {
         String value = Objects.requireNonNullElse(optional(name), "false");
-        if (!value.matches("true|false")) {
+        if (!value.equals("true") && !value.equals("false")) {
             throw Problem.badRequest("'" + name + "' must be true or false");
         }
         return value.equals("true");

@@ -8,6 +8,7 @@ import io.netty.channel.IoRegistration;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -15,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  * while many requests are under way it takes its turns at a steady pace, and serves together all that came meanwhile.
  */
 final class SenderLoop {
-    private static final long PACE_NS = 1000 * Long.getLong("switchyard.pace", 4_000);
+    private static final long PACE_NS = TimeUnit.MILLISECONDS.toNanos(8);
     /** Fewer senders may each be waiting for an answer before they go on, and would only be slowed. */
     private static final int PACED_FROM_REQUESTS = 16;
 
@@ -55,7 +56,7 @@ final class SenderLoop {
             long nowNs = System.nanoTime();
             busyNs += socketsNs + nowNs - tasksBeganNs;
             if (unanswered >= PACED_FROM_REQUESTS && context.canBlock()) {
-                LockSupport.parkNanos(turnBeganNs + PACE_NS - nowNs);
+                LockSupport.parkNanos(Math.min(turnBeganNs + PACE_NS - nowNs, context.delayNanos(nowNs)));
             }
             socketsNs = 0;
             int served = sockets.run(new Timed(context));
