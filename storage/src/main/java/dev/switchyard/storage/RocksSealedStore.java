@@ -1,10 +1,13 @@
 package dev.switchyard.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.ledger.SealedStore;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.spill.Source;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -24,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -62,12 +69,26 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     /** A native handle that is used after its close crashes the JVM. */
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
 
+    private final DBOptions storeOptions = new DBOptions(options).setCreateMissingColumnFamilies(true);
+    private final ColumnFamilyOptions familyOptions = new ColumnFamilyOptions(options);
+
     private final RocksDB db;
+    private final ColumnFamilyHandle main;
+    private final LargeWindows large;
     private boolean closed;
 
     private RocksSealedStore(Path folder) throws RocksDBException {
         this.folder = folder;
-        db = RocksDB.open(options, folder.resolve("db").toString());
+        List<ColumnFamilyHandle> families = new ArrayList<>();
+        db = RocksDB.open(
+                storeOptions,
+                folder.resolve("db").toString(),
+                List.of(
+                        new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions),
+                        new ColumnFamilyDescriptor("large".getBytes(UTF_8), familyOptions)),
+                families);
+        main = families.get(0);
+        large = new LargeWindows(db, families.get(1), options, folder.resolve("window.sst"));
     }
 
     /** Discards what the folder holds. The snapshot must be on the same file system, and is left unchanged. */
@@ -158,9 +179,18 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
         if (header(window) != null) {
             return;
         }
-        putAhead(window, pages);
+        List<Page> first = Page.take(pages, LargeWindows.LEAST_BYTES);
+        Source<Page> all = Source.<Page>of(first).then(() -> pages);
+        boolean isLarge = first.stream().mapToLong(page -> page.rows().length()).sum() >= LargeWindows.LEAST_BYTES
+                && rows(window).pages(BucketSet.ALL).next() == null;
         whileOpen(() -> {
             try (WriteBatch batch = new WriteBatch()) {
+                if (isLarge) {
+                    large.put(window, all);
+                    batch.put(SealedKeys.large(window), FORMAT);
+                } else {
+                    putAhead(window, all);
+                }
                 batch.put(
                         SealedKeys.header(window),
                         new Encoder().putSigned(position).putRaw(header).bytes().copy());
@@ -187,12 +217,10 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
             try (WriteBatch batch = new WriteBatch()) {
                 int number = -1;
                 for (Page page = pages.next(); page != null; page = pages.next()) {
-                    byte[] key = SealedKeys.block(window, page.bucket());
                     if (page.sorted()) {
                         number = 1 + (number < 0 ? lastNumber(window, page.bucket()) : number);
-                        key = SealedKeys.sortedPage(window, page.bucket(), page.lastMark(), number);
                     }
-                    batch.put(key, page.rows().copy());
+                    batch.put(SealedKeys.page(window, page, number), page.rows().copy());
                     if (batch.getDataSize() > BATCH_BYTES) {
                         write(batch);
                         batch.clear();
@@ -217,7 +245,7 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
 
     @Override
     public Rows rows(Window window) {
-        return new SealedRows(this, window);
+        return new SealedRows(this, get(SealedKeys.large(window)).isEmpty() ? main : large.family(), window);
     }
 
     @Override
@@ -242,6 +270,8 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
                 }
                 batch.deleteRange(SealedKeys.header(first), SealedKeys.header(kept));
                 batch.deleteRange(SealedKeys.block(first, 0), SealedKeys.block(kept, 0));
+                batch.deleteRange(SealedKeys.large(first), SealedKeys.large(kept));
+                large.drop(first, kept);
                 return write(batch);
             }
         });
@@ -285,9 +315,13 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
         return batch.count();
     }
 
-    Bytes get(byte[] key) {
+    private Bytes get(byte[] key) {
+        return get(main, key);
+    }
+
+    Bytes get(ColumnFamilyHandle family, byte[] key) {
         return whileOpen(() -> {
-            byte[] value = db.get(key);
+            byte[] value = db.get(family, key);
             return value == null ? Bytes.EMPTY : Bytes.of(value);
         });
     }
@@ -299,16 +333,16 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     }
 
     private void visit(byte[] from, byte[] until, Predicate<Bytes> visitor) {
-        visitWithKeys(from, until, (key, value) -> visitor.test(value));
+        visitWithKeys(main, from, until, (key, value) -> visitor.test(value));
     }
 
     /** Goes on while the visitor returns true. */
-    void visitWithKeys(byte[] from, byte[] until, BiPredicate<byte[], Bytes> visitor) {
+    void visitWithKeys(ColumnFamilyHandle family, byte[] from, byte[] until, BiPredicate<byte[], Bytes> visitor) {
         whileOpen(() -> {
             try (Slice bound = new Slice(until);
                     ReadOptions read =
                             new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
-                    RocksIterator rows = db.newIterator(read)) {
+                    RocksIterator rows = db.newIterator(family, read)) {
                 rows.seek(from);
                 while (rows.isValid() && visitor.test(rows.key(), Bytes.of(rows.value()))) {
                     rows.next();
@@ -340,6 +374,8 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
             closed = true;
             db.close();
             unlogged.close();
+            familyOptions.close();
+            storeOptions.close();
             options.close();
             cache.close();
         } finally {

@@ -23,6 +23,17 @@ final class SealedKeys {
         return windowKey('B', window, Integer.BYTES).putInt(bucket).array();
     }
 
+    /** Present if the window's pages are in {@link LargeWindows}. */
+    static byte[] large(Window window) {
+        return windowKey('L', window, 0).array();
+    }
+
+    static byte[] page(Window window, Page page, int number) {
+        return page.sorted()
+                ? sortedPage(window, page.bucket(), page.lastMark(), number)
+                : block(window, page.bucket());
+    }
+
     /** For a bucket of several pages. Their numbers rise. */
     static byte[] sortedPage(Window window, int bucket, byte[] mark, int number) {
         return windowKey('B', window, 2 * Integer.BYTES + Page.MARK_BYTES)

@@ -14,9 +14,10 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 
 /** A stored window's rows. A reader holds nothing of the store between two batches of pages. */
-record SealedRows(RocksSealedStore store, Window window) implements Rows {
+record SealedRows(RocksSealedStore store, ColumnFamilyHandle family, Window window) implements Rows {
     private static final int BATCH_BYTES = 256 * 1024;
 
     @Override
@@ -33,7 +34,7 @@ record SealedRows(RocksSealedStore store, Window window) implements Rows {
     @Override
     public Source<Bytes> of(String tenant) {
         int bucket = Partitioner.bucket(tenant);
-        Bytes whole = store.get(SealedKeys.block(window, bucket));
+        Bytes whole = store.get(family, SealedKeys.block(window, bucket));
         if (!whole.isEmpty()) {
             return Source.of(List.of(RowReader.rowsOf(tenant, whole)));
         }
@@ -65,7 +66,7 @@ record SealedRows(RocksSealedStore store, Window window) implements Rows {
             if (batch.isEmpty() && start != null) {
                 from = null;
                 batchBytes = 0;
-                store.visitWithKeys(start, until, this::take);
+                store.visitWithKeys(family, start, until, this::take);
             }
             return batch.poll();
         }

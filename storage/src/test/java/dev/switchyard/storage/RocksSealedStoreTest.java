@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Amount;
@@ -79,6 +80,45 @@ class RocksSealedStoreTest {
                         .allMatch(row -> row.count() == 1);
             }
         }
+    }
+
+    @Test
+    void aLargeWindowOutlivesASnapshotAndItsDropFreesTheDiskAtOnce() throws IOException {
+        Encoder rows = new Encoder();
+        for (int meter = 0; rows.size() < LargeWindows.LEAST_BYTES + Page.BYTES; meter++) {
+            Encoder series = new Encoder()
+                    .putString(meter == 0 ? "small" : "large")
+                    .putString("a-long-name-of-a-meter-" + meter);
+            RowReader.write(rows, series.array(), 0, series.size(), 1, new Amount().set(meter, 0));
+        }
+        List<Page> pages = new RunSet(List.of(), List.of(rows.bytes()))
+                .pages(BucketSet.ALL)
+                .toList();
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (RocksSealedStore store = RocksSealedStore.open(root.resolve("live"), null)) {
+            store.put(MINUTE, 1, Bytes.utf8("a"), Source.of(pages));
+            store.put(HOUR, 2, Bytes.utf8("b"), Source.of(pages));
+            store.put(NEXT_MINUTE, 3, Bytes.utf8("c"), Source.of(pages));
+            store.snapshotTo(snapshot);
+        }
+        try (RocksSealedStore store = RocksSealedStore.open(root.resolve("live"), snapshot)) {
+            long before = tableFiles();
+            store.dropBefore(60, NEXT_MINUTE.startS());
+            assertThat(tableFiles()).isEqualTo(before - 1);
+            assertThat(blocks(store, MINUTE, BucketSet.ALL)).isEmpty();
+            for (Window window : List.of(HOUR, NEXT_MINUTE)) {
+                assertThat(texts(blocks(store, window, BucketSet.ALL))
+                                .equals(texts(pages.stream().map(Page::rows).toList())))
+                        .isTrue();
+                assertThat(Row.merged(store.rows(window).of("small").toList())).hasSize(1);
+            }
+        }
+    }
+
+    private long tableFiles() throws IOException {
+        return Folders.list(root.resolve("live/db"), "").stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .count();
     }
 
     private static int metersOf(int tenant) {
