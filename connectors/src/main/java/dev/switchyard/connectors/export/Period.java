@@ -1,32 +1,24 @@
 package dev.switchyard.connectors.export;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.CalendarPeriod;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.protocol.cloudevents.Rfc3339;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.YearMonth;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The time {@code [from, to)} that an export covers. Dates are midnights in a zone. */
 record Period(Instant from, Instant to) {
-    private static final String DATE = "\\d{4}-\\d\\d-\\d\\d";
-
     /** A month such as {@code 2027-01}, or a day. */
     static Period named(String text, ZoneId zone) {
         try {
-            boolean day = text.matches(DATE);
-            LocalDate first =
-                    day ? LocalDate.parse(text) : YearMonth.parse(text).atDay(1);
-            LocalDate next = day ? first.plusDays(1) : first.plusMonths(1);
-            return new Period(
-                    first.atStartOfDay(zone).toInstant(),
-                    next.atStartOfDay(zone).toInstant());
+            CalendarPeriod named = CalendarPeriod.named(text, zone);
+            return new Period(named.from(), named.to());
         } catch (DateTimeException e) {
-            throw Failure.wrongCall("'" + text + "' is not a month such as 2027-01, or a day such as 2027-01-04");
+            throw Failure.wrongCall(String.valueOf(e.getMessage()));
         }
     }
 
@@ -41,29 +33,16 @@ record Period(Instant from, Instant to) {
      */
     List<Span> tiles(List<Long> sizesS) {
         Span whole = new Span(sizesS.get(0), from, to);
-        for (int size = sizesS.size() - 1; size > 0; size--) {
-            long sizeS = sizesS.get(size);
-            Instant first = Instant.ofEpochSecond(
-                    Window.containing(sizeS, from.getEpochSecond() - 1).endS());
-            Instant end = Instant.ofEpochSecond(
-                    Window.containing(sizeS, to.getEpochSecond()).startS());
-            if (first.isBefore(end)) {
-                List<Span> tiles = new ArrayList<>(edge(from, first, sizesS));
-                tiles.add(new Span(sizeS, first, end));
-                tiles.addAll(edge(end, to, sizesS));
-                return tiles;
-            }
-        }
-        return List.of(whole);
-    }
-
-    private static List<Span> edge(Instant from, Instant to, List<Long> sizesS) {
-        return from.equals(to) ? List.of() : new Period(from, to).tiles(sizesS);
+        return WindowRun.tiles(whole.from().getEpochSecond(), whole.to().getEpochSecond(), sizesS).stream()
+                .map(run -> new Span(run.sizeS(), Instant.ofEpochSecond(run.fromS()), Instant.ofEpochSecond(run.toS())))
+                .toList();
     }
 
     private static Instant time(String text, ZoneId zone) {
         try {
-            return text.matches(DATE) ? LocalDate.parse(text).atStartOfDay(zone).toInstant() : Rfc3339.parse(text);
+            return text.matches(CalendarPeriod.DATE)
+                    ? LocalDate.parse(text).atStartOfDay(zone).toInstant()
+                    : Rfc3339.parse(text);
         } catch (DateTimeException e) {
             throw Failure.wrongCall(String.valueOf(e.getMessage()));
         }

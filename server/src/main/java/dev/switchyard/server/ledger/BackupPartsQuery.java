@@ -8,7 +8,7 @@ import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.http.Problem;
 import java.util.List;
@@ -26,13 +26,8 @@ final class BackupPartsQuery implements RowReads.Query {
     }
 
     @Override
-    public Window first() {
-        return header.window();
-    }
-
-    @Override
-    public int count() {
-        return 1;
+    public List<WindowRun> runs() {
+        return List.of(WindowRun.of(header.window()));
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
@@ -62,8 +63,8 @@ public final class AdjustedRowsRoute {
 
     private record Query(Window first, Selection rows, AdjustedRows adjusted) implements RowReads.Query {
         @Override
-        public int count() {
-            return 1;
+        public List<WindowRun> runs() {
+            return List.of(WindowRun.of(first));
         }
 
         @Override

@@ -5,7 +5,7 @@ import dev.switchyard.core.spill.RowFiles;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.ReadLimiter;
 import dev.switchyard.server.http.Request;
@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Answers with any number of rows in bounded memory. It first takes them all from the ledger and sorts them, in files
@@ -42,9 +43,8 @@ public final class RowReads implements AutoCloseable {
 
     /** What to read, and how to spell it. */
     public interface Query {
-        Window first();
-
-        int count();
+        /** Their windows are numbered from 0, through all of them. */
+        List<WindowRun> runs();
 
         Selection rows();
 
@@ -117,13 +117,27 @@ public final class RowReads implements AutoCloseable {
 
     private CompletableFuture<Response> read(String reader, Query query, long limitBytes, Executor threads) {
         RowSorter sorter = new RowSorter(files, limitBytes > RowSink.PAGE_BYTES);
-        return ledger.read(query.first(), query.count(), query.rows(), new Sink(query, sorter, limitBytes))
+        return gather(query, sorter, limitBytes)
                 .thenComposeAsync(windows -> reply(reader, query, windows, sorter, threads), threads)
                 .whenComplete((response, failure) -> {
                     if (response == null || response.rest() == null) {
                         sorter.close();
                     }
                 });
+    }
+
+    private CompletableFuture<List<WindowRead>> gather(Query query, RowSorter sorter, long limitBytes) {
+        CompletableFuture<List<WindowRead>> all = CompletableFuture.completedFuture(List.of());
+        for (WindowRun run : query.runs()) {
+            all = all.thenCompose(before -> ledger.read(
+                            run.window(0),
+                            Math.toIntExact(run.count()),
+                            query.rows(),
+                            new Sink(query, before.size(), sorter, limitBytes))
+                    .thenApply(more ->
+                            Stream.concat(before.stream(), more.stream()).toList()));
+        }
+        return all;
     }
 
     private CompletableFuture<Response> reply(
@@ -152,10 +166,10 @@ public final class RowReads implements AutoCloseable {
         renderers.close();
     }
 
-    private record Sink(Query query, RowSorter sorter, long limitBytes) implements RowSink {
+    private record Sink(Query query, int firstWindow, RowSorter sorter, long limitBytes) implements RowSink {
         @Override
         public void add(int window, Bytes block) {
-            query.sort(window, block, sorter);
+            query.sort(firstWindow + window, block, sorter);
         }
     }
 }

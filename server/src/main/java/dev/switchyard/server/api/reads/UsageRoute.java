@@ -2,21 +2,32 @@ package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.protocol.CalendarPeriod;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.transport.Futures;
+import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** One tenant's windows over a span of time, and their sum. */
+/** One tenant's totals over a span of time: with each window of one size, or from the largest windows that fit. */
 public final class UsageRoute {
     /** Over a month of minutes, or five years of hours. */
     private static final int MAX_WINDOWS = 50_000;
@@ -24,45 +35,103 @@ public final class UsageRoute {
     private final Settings settings;
     private final LedgerClient ledger;
     private final RowReads reads;
+    private final LongSupplier logTimeS;
 
-    public UsageRoute(Settings settings, LedgerClient ledger, RowReads reads) {
+    public UsageRoute(Settings settings, LedgerClient ledger, RowReads reads, LongSupplier logTimeS) {
         this.settings = settings;
         this.ledger = ledger;
         this.reads = reads;
+        this.logTimeS = logTimeS;
     }
 
     public Route route() {
         return Route.get("/v1/tenants/{tenant}/usage", Access.READ, this::get)
-                .withQuery("window", "from", "to", "incomplete");
+                .withQuery("window", "from", "to", "period", "zone", "so_far", "incomplete");
     }
 
     private CompletableFuture<Response> get(Request request) {
         String tenant = Objects.requireNonNull(request.visibleTenant());
-        long sizeS = request.windowSizeS("window", settings);
-        long fromS = boundaryS(request, "from", sizeS);
-        long toS = boundaryS(request, "to", sizeS);
-        if (toS < fromS) {
-            throw Problem.badRequest("'to' is before 'from'");
+        boolean listed = request.optional("window") != null;
+        long sizeS = listed ? request.windowSizeS("window", settings) : settings.smallestS();
+        WindowRun span = span(request, sizeS);
+        boolean incomplete = request.flag("incomplete");
+        boolean soFar = request.flag("so_far");
+        if (listed && soFar) {
+            throw Problem.badRequest("'so_far' uses windows of every size, so leave 'window' out");
         }
-        long count = (toS - fromS) / sizeS;
+        if (listed) {
+            return answer(
+                    request,
+                    List.of(span),
+                    adjusted -> new UsageQuery(
+                            span, Selection.of(tenant), incomplete, new UsageTotals((int) span.count(), adjusted)));
+        }
+        long closedS = Window.containing(sizeS, logTimeS.getAsLong() - settings.graceS())
+                .startS();
+        return period(
+                request,
+                new PeriodQuery.Asked(tenant, span.fromS(), span.toS(), soFar, incomplete),
+                soFar ? Math.min(span.toS(), closedS) : span.toS());
+    }
+
+    /** Each try that meets a pending window is followed by one with smaller windows in its place, or none. */
+    private CompletableFuture<Response> period(Request request, PeriodQuery.Asked asked, long throughS) {
+        List<WindowRun> runs = WindowRun.tiles(asked.fromS(), throughS, settings.windowsS());
+        return answer(request, runs, adjusted -> new PeriodQuery(asked, runs, new UsageTotals(0, adjusted)))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof PeriodQuery.StillPending pending
+                        ? period(request, asked, pending.endS - settings.smallestS())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Response> answer(
+            Request request, List<WindowRun> runs, Function<Map<Window, AdjustedRows>, RowReads.Query> query) {
+        long count = runs.stream().mapToLong(WindowRun::count).sum();
         if (count > MAX_WINDOWS) {
             throw Problem.badRequest("that is " + count + " windows, and one call reads at most " + MAX_WINDOWS);
         }
-        Window first = new Window(sizeS, fromS);
-        boolean incomplete = request.flag("incomplete");
-        return ledger.adjustmentsOf(tenant, first, (int) count).thenCompose(found -> {
-            List<AdjustmentBlock> adjustments = found.orElseThrow(() ->
-                    Problem.badRequest("this span has more adjustments than one call reads; ask for a shorter one"));
-            return reads.answer(
-                    request,
-                    () -> new UsageQuery(
-                            first, (int) count, Selection.of(tenant), incomplete, AdjustedRows.byWindow(adjustments)));
-        });
+        return adjustments(Objects.requireNonNull(request.visibleTenant()), runs)
+                .thenCompose(found -> reads.answer(request, () -> query.apply(AdjustedRows.byWindow(found))));
+    }
+
+    private CompletableFuture<List<AdjustmentBlock>> adjustments(String tenant, List<WindowRun> runs) {
+        List<AdjustmentBlock> all = new ArrayList<>();
+        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+        for (WindowRun run : runs) {
+            done = done.thenCompose(before -> ledger.adjustmentsOf(tenant, run.window(0), (int) run.count()))
+                    .thenAccept(found -> all.addAll(found.orElseThrow(() -> Problem.badRequest(
+                            "this span has more adjustments than one call reads; ask for a shorter one"))));
+        }
+        return done.thenApply(read -> all);
+    }
+
+    private static WindowRun span(Request request, long sizeS) {
+        CalendarPeriod named = namedPeriod(request);
+        long fromS = boundaryS("from", named == null ? request.time("from") : named.from(), sizeS);
+        long toS = boundaryS("to", named == null ? request.time("to") : named.to(), sizeS);
+        if (toS < fromS) {
+            throw Problem.badRequest("'to' is before 'from'");
+        }
+        return new WindowRun(sizeS, fromS, toS);
+    }
+
+    private static @Nullable CalendarPeriod namedPeriod(Request request) {
+        String period = request.optional("period");
+        String zone = request.optional("zone");
+        if (period == null ? zone != null : request.optional("from") != null || request.optional("to") != null) {
+            throw Problem.badRequest("give either 'period' and its 'zone', or 'from' and 'to'");
+        }
+        try {
+            // The plus sign of an offset arrives as a space when a query is typed by hand.
+            return period == null
+                    ? null
+                    : CalendarPeriod.named(period, zone == null ? ZoneOffset.UTC : ZoneId.of(zone.replace(' ', '+')));
+        } catch (DateTimeException e) {
+            throw Problem.badRequest(String.valueOf(e.getMessage()));
+        }
     }
 
     /** A bound that was moved to fit would give a sealed total for a span that nobody asked for. */
-    private static long boundaryS(Request request, String name, long sizeS) {
-        Instant time = request.time(name);
+    private static long boundaryS(String name, Instant time, long sizeS) {
         Window around = Window.containing(sizeS, time.getEpochSecond());
         Instant before = Instant.ofEpochSecond(around.startS());
         if (!time.equals(before)) {

@@ -6,6 +6,7 @@ import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.ledger.WindowRead;
 import java.util.List;
@@ -15,8 +16,8 @@ record WindowQuery(Window first, Selection rows, boolean incompleteWanted) imple
     static final Response PENDING = Response.json(WindowReply.pending(null));
 
     @Override
-    public int count() {
-        return 1;
+    public List<WindowRun> runs() {
+        return List.of(WindowRun.of(first));
     }
 
     @Override

@@ -1,0 +1,106 @@
+package dev.switchyard.server.api.reads;
+
+import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.spill.RowSorter;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import dev.switchyard.server.ledger.WindowRead;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tenant's totals over a period, from windows of several sizes.
+ *
+ * @param runs they fill the period from its start, and end early only if the total so far is asked for
+ */
+record PeriodQuery(Asked asked, List<WindowRun> runs, UsageTotals totals) implements RowReads.Query {
+    record Asked(String tenant, long fromS, long toS, boolean soFar, boolean incompleteWanted) {}
+
+    /** The total so far must end before this window does. */
+    static final class StillPending extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final long endS;
+
+        StillPending(long endS) {
+            super(null, null, false, false);
+            this.endS = endS;
+        }
+    }
+
+    private record Head(
+            String status,
+            boolean sealed,
+            Instant from,
+            Instant to,
+            @Nullable Instant through,
+            @Nullable Instant asOf) {}
+
+    @Override
+    public Selection rows() {
+        return Selection.of(asked.tenant);
+    }
+
+    @Override
+    public void sort(int window, Bytes block, RowSorter sorter) {
+        totals.add(windowAt(window), block, sorter);
+    }
+
+    private Window windowAt(long index) {
+        long left = index;
+        for (WindowRun run : runs) {
+            if (left < run.count()) {
+                return run.window(left);
+            }
+            left -= run.count();
+        }
+        throw new IndexOutOfBoundsException(index);
+    }
+
+    @Override
+    public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
+        UsageTotals.Overall overall = UsageTotals.Overall.of(windows, asked.incompleteWanted);
+        Optional<WindowRead> pending = windows.stream()
+                .filter(window -> window.rows().header() == null)
+                .findFirst();
+        if (pending.isPresent() && asked.soFar) {
+            throw new StillPending(pending.orElseThrow().rows().window().endS());
+        }
+        JsonParts json = new JsonParts();
+        Instant from = Instant.ofEpochSecond(asked.fromS);
+        Instant to = Instant.ofEpochSecond(asked.toS);
+        if (pending.isPresent()) {
+            return json.parts(json.object(new Head(overall.status(), false, from, to, null, null), Source.empty()));
+        }
+        Instant through = runs.isEmpty()
+                ? from
+                : Instant.ofEpochSecond(runs.get(runs.size() - 1).toS());
+        boolean whole = through.equals(to);
+        Head head = new Head(
+                whole ? overall.status() : "partial", whole && overall.sealed(), from, to, through, asOf(windows));
+        return json.parts(json.object(head, totals.fields(json, totals.finish(sorted))));
+    }
+
+    /** A sealed window lacks no event however old its own {@code as_of} is, so it holds nothing back. */
+    private static @Nullable Instant asOf(List<WindowRead> windows) {
+        return headers(windows)
+                .filter(header -> !header.sealed())
+                .map(WindowHeader::asOfS)
+                .min(Long::compare)
+                .or(() -> headers(windows).map(WindowHeader::asOfS).max(Long::compare))
+                .map(Instant::ofEpochSecond)
+                .orElse(null);
+    }
+
+    private static Stream<WindowHeader> headers(List<WindowRead> windows) {
+        return windows.stream()
+                .map(window -> Objects.requireNonNull(window.rows().header()));
+    }
+}

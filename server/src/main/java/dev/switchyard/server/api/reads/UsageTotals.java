@@ -1,0 +1,50 @@
+package dev.switchyard.server.api.reads;
+
+import dev.switchyard.core.ledger.Origin;
+import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.spill.PageCursor;
+import dev.switchyard.core.spill.RowSorter;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.server.ledger.WindowRead;
+import java.util.List;
+import java.util.Map;
+
+/** One tenant's sum over many windows, in one group of a sorter, and its adjusted sum in the next. */
+record UsageTotals(int group, Map<Window, AdjustedRows> adjusted) {
+    static final String PENDING = "pending";
+
+    record Overall(String status, boolean sealed) {
+        static Overall of(List<WindowRead> windows, boolean incompleteWanted) {
+            boolean allFinal = true;
+            boolean allSealed = true;
+            for (WindowRead window : windows) {
+                WindowHeader header = WindowReply.headerOf(window.rows(), incompleteWanted);
+                allFinal &= header != null;
+                allSealed &= header != null && header.sealed();
+            }
+            boolean complete =
+                    windows.stream().noneMatch(window -> window.rows().origin() == Origin.INCOMPLETE);
+            return new Overall(!allFinal ? PENDING : complete ? "final" : "incomplete", allSealed && complete);
+        }
+    }
+
+    void add(Window window, Bytes block, RowSorter sorter) {
+        sorter.add(group, block);
+        AdjustedRows changes = adjusted.get(window);
+        sorter.add(group + 1, changes == null ? block : changes.unchanged(block));
+    }
+
+    /** Once, after the last block. */
+    PageCursor finish(RowSorter sorter) {
+        adjusted.values().forEach(changes -> sorter.add(group + 1, changes.changed()));
+        return new PageCursor(sorter.pages());
+    }
+
+    /** After any earlier groups have been read. */
+    Source<JsonParts.Step> fields(JsonParts json, PageCursor groups) {
+        return json.array("totals", json.meterTotals(groups.sorted(group)))
+                .then(() -> json.array("adjusted_totals", json.meterTotals(groups.sorted(group + 1))));
+    }
+}

@@ -1,0 +1,146 @@
+package dev.switchyard.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.ledger.Origin;
+import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.server.http.HttpLimits;
+import dev.switchyard.server.ledger.RowSink;
+import dev.switchyard.server.ledger.WindowRead;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The tenant uses 1 a second, so a sum is the number of seconds that were counted. Log time is 10:05:59 on 4 January. */
+class PeriodUsageTest {
+    private static final String USAGE = "/v1/tenants/t/usage?";
+    private static final String JANUARY = USAGE + "period=2027-01&zone=Asia/Kolkata";
+
+    @AutoClose
+    private final FakeNode node = new FakeNode(HttpLimits.defaults());
+
+    @AutoClose
+    private final RawClient client = new RawClient(node.port);
+
+    private volatile long committedS = FakeNode.LOG_TIME_S;
+
+    PeriodUsageTest() throws IOException {
+        node.answers.put(
+                "read",
+                call -> CompletableFuture.completedFuture(read((Window) call[0], (int) call[1], (RowSink) call[3])));
+    }
+
+    @Test
+    void aPastMonthIsOneSealedTotalWithTheAdjustmentsOfTheWindowsThatItUses() throws IOException {
+        node.answers.put(
+                "adjustmentsOf",
+                call -> CompletableFuture.completedFuture(
+                        Optional.of(AdjustmentBlock.backfilled((Window) call[1], "v1", rows(1000)))));
+
+        JsonNode reply = client.get(USAGE + "period=2026-12&zone=Asia/Kolkata").json();
+
+        assertThat(reply.has("windows")).isFalse();
+        assertThat(reply.get("sealed").asBoolean()).isTrue();
+        assertThat(fields(reply, "status", "from", "to"))
+                .containsExactly("final", "2026-11-30T18:30:00Z", "2026-12-31T18:30:00Z");
+        assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(31 * 86_400);
+        assertThat(reply.at("/totals/0/count").asLong()).isEqualTo(2 * (30 + 743 + 30));
+        assertThat(reply.at("/adjusted_totals/0/sum").asLong()).isEqualTo(31 * 86_400 + 3 * 1000);
+    }
+
+    @Test
+    void aRunningMonthIsPendingWithNoNumbers() throws IOException {
+        JsonNode reply = client.get(JANUARY).json();
+
+        assertThat(reply.get("status").asText()).isEqualTo("pending");
+        assertThat(reply.has("totals")).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10:05:59, 10:05:00", "10:03:30, 10:03:00", "09:59:59, 09:59:00", "07:20:10, 07:20:00"})
+    void theTotalSoFarEndsAtTheFirstPendingMinute(String committed, String through) throws IOException {
+        committedS = time(committed).getEpochSecond();
+
+        JsonNode reply = client.get(JANUARY + "&so_far=true").json();
+
+        assertThat(fields(reply, "status", "sealed", "through", "as_of"))
+                .containsExactly(
+                        "partial",
+                        "false",
+                        time(through).toString(),
+                        time(committed).toString());
+        assertThat(reply.at("/totals/0/sum").asLong())
+                .isEqualTo(time(through).getEpochSecond()
+                        - Instant.parse("2026-12-31T18:30:00Z").getEpochSecond());
+    }
+
+    @Test
+    void aMonthThatHasNotBegunHasNothingSoFar() throws IOException {
+        JsonNode reply = client.get(USAGE + "period=2027-02&so_far=true").json();
+
+        assertThat(fields(reply, "status", "sealed", "through"))
+                .containsExactly("partial", "false", "2027-02-01T00:00:00Z");
+        assertThat(reply.get("totals")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "period=January, is not a month",
+        "period=2027-01&zone=Mars/Olympus, Mars/Olympus",
+        "period=2027-01&to=2027-01-02T00:00:00Z, give either",
+        "zone=UTC&from=2027-01-01T00:00:00Z&to=2027-01-02T00:00:00Z, give either",
+        "period=2027-01&zone=+05:30&window=1h, not a boundary of 1h",
+        "from=2027-01-01T00:00:30Z&to=2027-01-02T00:00:00Z, not a boundary of 1m",
+        "period=2027-01&window=1h&so_far=true, leave 'window' out"
+    })
+    void aPeriodThatIsUnclearIsRefused(String query, String cause) throws IOException {
+        RawClient.Reply reply = client.get(USAGE + query);
+
+        assertThat(reply.status()).isEqualTo(400);
+        assertThat(reply.body()).contains(cause);
+    }
+
+    private List<WindowRead> read(Window first, int count, RowSink sink) {
+        List<WindowRead> reads = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            Window window = new Window(first.sizeS(), first.startS() + index * first.sizeS());
+            WindowHeader header = null;
+            if (FakeNode.SETTINGS.closesAtS(window) <= committedS) {
+                long sealsAtS = FakeNode.SETTINGS.sealsAtS(window);
+                header = new WindowHeader(
+                        window, 1, sealsAtS <= committedS, Math.min(sealsAtS, committedS), 1, 1, List.of(), Map.of());
+                sink.add(index, rows(window.sizeS()));
+            }
+            reads.add(new WindowRead(new WindowRows(window, header, false, Origin.OWN, List.of()), Epoch.first("v1")));
+        }
+        return reads;
+    }
+
+    private static Bytes rows(long sum) {
+        return FakeNode.totals(Stream.of("t"), BigDecimal.valueOf(sum)).rows().block();
+    }
+
+    private static Instant time(String clock) {
+        return Instant.parse("2027-01-04T" + clock + "Z");
+    }
+
+    private static List<String> fields(JsonNode reply, String... names) {
+        return Stream.of(names).map(name -> reply.path(name).asText()).toList();
+    }
+}
