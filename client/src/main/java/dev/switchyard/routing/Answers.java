@@ -21,8 +21,7 @@ import java.util.Optional;
  */
 public record Answers(List<Optional<Verdicts>> verdicts, long ticket) {
     /** An outcome's place here is its code on the wire. */
-    private static final List<Outcome> OUTCOMES =
-            List.of(Outcome.JUDGED, Outcome.NOT_LEADER, Outcome.OVERLOADED, Outcome.IN_DOUBT, Outcome.MALFORMED);
+    private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
     private static final int MISSING = 0xFF;
 

@@ -152,6 +152,44 @@ class EventRouterTest {
     }
 
     @Test
+    void eventsThatASplitHasMovedReachTheirNewLogsWithTheirOwnVerdicts() {
+        Partitioner founded = new Partitioner(200, 3, 2);
+        Partitioner grown = founded.withLogs(12);
+        Carrier split = (address, runs) -> runs.stream()
+                .map(run -> {
+                    Encoder codes = new Encoder();
+                    for (EventReader event = new EventReader(run.events()); event.next(); ) {
+                        if (grown.log(event) != run.partition()) {
+                            assertThat(founded.log(event)).isEqualTo(run.partition());
+                            return Verdicts.split(grown.logs());
+                        }
+                        codes.putByte((int) event.timeNanos());
+                    }
+                    return new Verdicts(
+                            Verdicts.Outcome.JUDGED, 1, codes.bytes().copy());
+                })
+                .map(CompletableFuture::completedFuture)
+                .toList();
+        List<Verdict> expected = new Random(1)
+                .ints(500, 0, 2)
+                .mapToObj(List.of(Verdict.ACCEPTED, Verdict.DUPLICATE)::get)
+                .toList();
+        Encoder run = new Encoder();
+        for (int event = 0; event < expected.size(); event++) {
+            Bytes name = Bytes.utf8(Integer.toString(event));
+            EventFormat.write(run, expected.get(event).code(), name, name, name, name, new Amount(), Bytes.EMPTY);
+        }
+        try (EventRouter router =
+                router(founded, group -> "a:1", split, RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 30))) {
+            BatchResult result =
+                    router.submit(run.bytes(), expected.size(), Map.of()).join();
+            assertThat(IntStream.range(0, result.size()).mapToObj(result::verdict))
+                    .isEqualTo(expected);
+            assertThat(router.heldBytes()).isZero();
+        }
+    }
+
+    @Test
     void aGatewayShedsWhatQueuesBehindABusyLeaderWhileWhatItSentStillHasTime() {
         RoutingPolicy policy = new RoutingPolicy(false, 5_000, 1 << 20, 1 << 20, EVENT.length());
         LogQueue route = new LogQueue(0, policy, new AtomicLong());
