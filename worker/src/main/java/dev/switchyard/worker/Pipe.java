@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Messages between a node and its worker process, over the worker's standard input and output. */
 public final class Pipe {
     /** Of entries, for each run. */
-    public static final int MAX_UNCREDITED_BYTES = 6 << 20;
+    public static final int MAX_UNCREDITED_BYTES = 8 << 20;
 
     private static final int BUFFER_BYTES = 64 * 1024;
     /** Set in a message's kind if its body is in the {@link SharedBuffer}, and only its place follows. */

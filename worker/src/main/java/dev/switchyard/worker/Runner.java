@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread of a worker, and the runs that it owns. The node's credit bounds its queue. */
 final class Runner implements Runnable {
-    private static final int CREDIT_BYTES = Pipe.MAX_UNCREDITED_BYTES / 3;
+    private static final int CREDIT_BYTES = Pipe.MAX_UNCREDITED_BYTES / 4;
     private static final int ERROR_CHARS = 1000;
 
     private static final class Run {

@@ -19,8 +19,8 @@ public final class SharedBuffer {
     /** What {@link #put} returns while the worker has not taken enough. */
     static final int NO_ROOM = -1;
 
-    /** Two full log entries. A container's /dev/shm is only 64 MiB by default. */
-    static final int BYTES = 5 << 19;
+    /** What a feed gathers, and a large entry more. A container's /dev/shm is only 64 MiB by default. */
+    static final int BYTES = 7 << 19;
 
     /** The first cache line holds the number of bodies taken. */
     private static final int START = 64;

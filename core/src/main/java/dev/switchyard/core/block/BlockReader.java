@@ -86,6 +86,16 @@ public final class BlockReader {
         at = stretchStart + event;
     }
 
+    /** Gives each event of this stretch's {@link #series} and {@link #timeNanos}. */
+    public void unpack(long[] seriesNumbers, long[] timesNanos) {
+        int events = stretchEnd - stretchStart;
+        series.unpack(stretchStart, events, seriesNumbers);
+        times.unpack(stretchStart, events, timesNanos);
+        for (int i = 0; i < events; i++) {
+            timesNanos[i] *= timeUnitNanos;
+        }
+    }
+
     /** Reads all the events of a block that has not been begun. */
     public void fingerprintAll(IdentityKey key, Fingerprints into) {
         long[] bySeries = names.series().hashes(key.series);

@@ -16,6 +16,8 @@ public final class Names {
     private int hashed;
     private char[] buckets = new char[0];
     private int bucketed;
+    /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
+    int touched;
 
     /** Each name is this many length-prefixed strings. */
     Names(int parts) {
@@ -50,6 +52,16 @@ public final class Names {
 
     public int length(int number) {
         return starts[number + 1] - starts[number];
+    }
+
+    /** Loads some names together, so that their cache misses overlap. */
+    public void prefetch(int[] numbers, int from, int until) {
+        byte[] all = array();
+        int sum = 0;
+        for (int i = from; i < until; i++) {
+            sum += all[starts[numbers[i]]] + all[starts[numbers[i] + 1] - 1];
+        }
+        touched = sum;
     }
 
     public Decoder decode(int number) {

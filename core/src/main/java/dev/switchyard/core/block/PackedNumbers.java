@@ -43,6 +43,12 @@ final class PackedNumbers {
         return (int) get(row);
     }
 
+    void unpack(int fromRow, int count, long[] into) {
+        for (int i = 0; i < count; i++) {
+            into[i] = get(fromRow + i);
+        }
+    }
+
     boolean isConstant() {
         return width == 0;
     }

@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  * and the worker is woken for many at once. It lives on the partition's loop.
  */
 public final class Feed implements RunListener {
-    /** Into how many parts the worker's credit is cut. A larger part would be more to compute before a window is final. */
-    private static final int GATHERED_PARTS = 12;
-
-    private static final int READ_PARTS = 3;
+    /**
+     * The worker gets one such part of its credit at once. A smaller one would meet cold caches more often, and a larger
+     * one would be more to compute before a window is final.
+     */
+    private static final int PARTS = 4;
 
     /** A replica of the log. */
     public interface Source {
@@ -88,7 +89,7 @@ public final class Feed implements RunListener {
         }
         gather(new LogEntry(index, entry));
         long timeS = source.state().timeS();
-        if (timeS != fedS || gatheredBytes >= worker.maxUncreditedBytes() / GATHERED_PARTS) {
+        if (timeS != fedS || gatheredBytes >= worker.maxUncreditedBytes() / PARTS) {
             fedS = timeS;
             handOver();
         }
@@ -99,7 +100,7 @@ public final class Feed implements RunListener {
             if (mayFeed()) {
                 reading = true;
                 source.read(
-                        fedIndex + 1, worker.maxUncreditedBytes() / READ_PARTS, this::feedStored, () -> ended(null));
+                        fedIndex + 1, worker.maxUncreditedBytes() / PARTS, this::feedStored, () -> ended(null));
             }
         } else if (!marked && !closed) {
             marked = true;

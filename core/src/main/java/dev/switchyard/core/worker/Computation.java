@@ -26,30 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class Computation implements LogReader.Listener {
     public static final int CHUNK_BYTES = 512 * 1024;
 
-    /** One smallest window's rows since they were last committed. */
-    private static final class Open {
-        final long startS;
-        final long startNanos;
-        final long endNanos;
-        final BucketSet share;
-
-        final boolean none;
-        final Tally tally = new Tally();
-
-        Open(Window window, BucketSet share) {
-            startS = window.startS();
-            startNanos = EventFormat.nanos(startS, 0);
-            endNanos = EventFormat.nanos(window.endS(), 0);
-            this.share = share;
-
-            none = share.isEmpty();
-        }
-
-        boolean holds(long timeNanos) {
-            return timeNanos >= startNanos && timeNanos < endNanos;
-        }
-    }
-
     private final Settings settings;
     private final Task task;
     private final Job job;
@@ -57,12 +33,11 @@ public final class Computation implements LogReader.Listener {
     private final int chunkBytes;
     private final Consumer<Commit> out;
     private final LogReader reader;
-    private final TreeMap<Long, Open> windows = new TreeMap<>();
+    private final TreeMap<Long, OpenWindow> windows = new TreeMap<>();
     /** Spares late events a walk through the tree. */
-    private final @Nullable Open[] recent = new Open[32];
+    private final @Nullable OpenWindow[] recent = new OpenWindow[32];
 
-    private final int[] chosen = new int[BlockReader.MAX_STRETCH];
-    private final int[] chosenSeries = new int[BlockReader.MAX_STRETCH];
+    private final Selection chosen = new Selection(this::open);
     private final RowAllowance allowance = new RowAllowance();
     private @Nullable BlockReader current;
 
@@ -107,22 +82,21 @@ public final class Computation implements LogReader.Listener {
         if (!wereParked) {
             for (long timeS :
                     new long[] {reader.timeS(), reader.timeS() - Math.min(settings.graceS(), settings.smallestS())}) {
-                Open busy = open(timeS);
-                if (!busy.none) {
+                OpenWindow busy = open(timeS);
+                if (!busy.share.isEmpty()) {
                     busy.tally.numberBy(event.seriesNames());
                 }
             }
         }
-        Open usual = wereParked ? windowOf(event) : open(reader.timeS());
-        long[] share = usual.share.words();
+        OpenWindow usual = open(wereParked ? event.time().getEpochSecond() : reader.timeS());
         EventView view = new EventView(event);
         MeterSink meters = new MeterSink(event, usual.tally, allowance);
         for (; found > 0; found = event.nextStretch()) {
-            int count = choose(event, found, usual, share);
-            usual.tally.prefetch(chosenSeries, count);
-            allowance.earn(count);
+            chosen.choose(event, found, usual);
+            chosen.prefetch(event.seriesNames(), view.readsNames() || meters.readsNames());
+            allowance.earn(chosen.count());
             current = event;
-            processChosen(event, count, usual, view, meters);
+            processChosen(event, view, meters);
             current = null;
         }
     }
@@ -135,49 +109,21 @@ public final class Computation implements LogReader.Listener {
         }
     }
 
-    /** Passes over the usual window's events that are another lane's, with no branch: in a ramp it would be a coin toss. */
-    private int choose(BlockReader event, int found, Open usual, long[] share) {
-        char[] buckets = event.seriesNames().buckets();
-        int count = 0;
-        for (int i = 0; i < found; i++) {
-            event.moveTo(i);
-            int bucket = buckets[event.series()];
-            chosen[count] = i;
-            chosenSeries[count] = event.series();
-            count += usual.holds(event.timeNanos()) ? (int) (share[bucket >>> 6] >>> bucket) & 1 : 1;
-        }
-        return count;
-    }
-
-    private void processChosen(BlockReader event, int count, Open usual, EventView view, MeterSink meters) {
-        char[] buckets = event.seriesNames().buckets();
-        Open other = usual;
-        for (int i = 0; i < count; i++) {
-            event.moveTo(chosen[i]);
-            if (usual.holds(event.timeNanos())) {
-                meters.addTo(usual.tally);
-            } else {
-                other = other.holds(event.timeNanos()) ? other : windowOf(event);
-                if (!other.share.contains(buckets[event.series()])) {
-                    continue;
-                }
-                meters.addTo(other.tally);
-            }
+    private void processChosen(BlockReader event, EventView view, MeterSink meters) {
+        for (int i = 0; i < chosen.count(); i++) {
+            event.moveTo(chosen.event(i));
+            meters.addTo(chosen.tally(i));
             job.process(view, meters);
             meters.endEvent();
         }
     }
 
-    private Open windowOf(BlockReader event) {
-        return open(Math.floorDiv(event.timeNanos(), EventFormat.NANOS_PER_SECOND));
-    }
-
-    private Open open(long timeS) {
+    private OpenWindow open(long timeS) {
         Window window = Window.containing(settings.smallestS(), timeS);
         int slot = (int) (window.startS() / window.sizeS()) & (recent.length - 1);
-        Open open = recent[slot];
+        OpenWindow open = recent[slot];
         if (open == null || open.startS != window.startS()) {
-            open = windows.computeIfAbsent(window.startS(), startS -> new Open(window, share(window)));
+            open = windows.computeIfAbsent(window.startS(), startS -> new OpenWindow(window, share(window), new Tally(allowance)));
             recent[slot] = open;
         }
         return open;
@@ -196,7 +142,7 @@ public final class Computation implements LogReader.Listener {
 
     @Override
     public void tick(long fromS, long toS, boolean flush) {
-        Map<Long, Open> due = flush ? windows : windows.headMap(toS - settings.graceS() - settings.smallestS(), true);
+        Map<Long, OpenWindow> due = flush ? windows : windows.headMap(toS - settings.graceS() - settings.smallestS(), true);
         if (toS > task.cursorS()) {
             CommitWriter commit = new CommitWriter(task, build, fromS, toS, chunkBytes, out);
             due.values().forEach(window -> window.tally.writeTo(commit, window.startS));
@@ -207,5 +153,6 @@ public final class Computation implements LogReader.Listener {
             allowance.reset();
         }
         Arrays.fill(recent, null);
+        chosen.forgetTallies();
     }
 }

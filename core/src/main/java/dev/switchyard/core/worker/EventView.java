@@ -10,18 +10,26 @@ import org.jspecify.annotations.Nullable;
 /** Shows a job the event at which a reader stands. */
 final class EventView implements Event {
     private final BlockReader reader;
+    private boolean readsNames;
 
     EventView(BlockReader reader) {
         this.reader = reader;
     }
 
+    /** Whether the job has asked for any tenant's or meter's name. */
+    boolean readsNames() {
+ return readsNames;
+}
+
     @Override
     public String tenant() {
+readsNames = true;
         return reader.tenant();
     }
 
     @Override
     public String meter() {
+readsNames = true;
         return reader.meter();
     }
 

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a job's additions for the event at which a reader stands. */
 final class MeterSink implements Meters {
+    /** Reached only inside an event that makes thousands of additions. */
+    private static final int MOST_WAITING_BYTES = 256 * 1024;
+
     private final BlockReader event;
     private final RowAllowance allowance;
     private final Amount amount = new Amount();
@@ -23,8 +26,12 @@ final class MeterSink implements Meters {
     private final Encoder key = new Encoder();
     private final KeyWriter keys = new KeyWriter(key);
     private final BiConsumer<String, String> dimension = keys::dimension;
-    private final Encoder series = new Encoder();
     private Tally tally;
+    private boolean readsNames;
+
+    // Of the present event, by name.
+    private long additions;
+    private int firstWaitingAt;
     private int newRows;
 
     MeterSink(BlockReader event, Tally tally, RowAllowance allowance) {
@@ -39,21 +46,28 @@ final class MeterSink implements Meters {
 
     /** Limits are checked once the job has returned, so that it cannot catch the exception and lose additions. */
     void endEvent() {
-        if (newRows > 0) {
-            Rules.rowsOfOneEvent(newRows);
-            allowance.take(newRows);
-            newRows = 0;
+        if (additions > RowAllowance.ROWS_PER_EVENT) {
+            Rules.rowsOfOneEvent(newRows + tally.merge(firstWaitingAt));
+            allowance.requireKept();
         }
+ newRows = 0;
+        additions = 0;
+        tally.mergeIfMany();
+    }
+
+    /** Whether it has had to read any tenant's name. */
+    boolean readsNames() {
+        return readsNames;
     }
 
     @Override
     public void addAsSent() {
-        tally.add(event.seriesNames(), event.series(), event.value());
+        addToOwn(event.value());
     }
 
     @Override
     public void add(@Nullable BigDecimal value) {
-        tally.add(event.seriesNames(), event.series(), checked(value));
+        addToOwn(checked(value));
     }
 
     @Override
@@ -84,12 +98,27 @@ final class MeterSink implements Meters {
         addToKey(added.declared(keys.end(member)));
     }
 
+    private void addToOwn(Amount value) {
+        tally.add(event.seriesNames(), event.series(), value);
+        limitWaiting();
+    }
+
     private void addToKey(RowState added) {
-        series.truncate(0);
-        series.putBytes(event.tenantBytes()).putBytes(key.array(), 0, key.size());
-        int before = tally.byName.size();
-        tally.byName.add(series.array(), 0, series.size(), added);
-        newRows += tally.byName.size() - before;
+        Encoder waiting = tally.waiting();
+        if (additions == 0) {
+            readsNames = true;
+            firstWaitingAt = waiting.size();
+        }
+        additions++;
+        added.write(waiting.putBytes(event.tenantBytes()).putBytes(key.array(), 0, key.size()));
+        limitWaiting();
+    }
+
+    private void limitWaiting() {
+        if (tally.waiting().size() > MOST_WAITING_BYTES) {
+            newRows += tally.merge(additions == 0 ? tally.waiting().size() : firstWaitingAt);
+            firstWaitingAt = 0;
+        }
     }
 
     private Amount checked(@Nullable BigDecimal value) {

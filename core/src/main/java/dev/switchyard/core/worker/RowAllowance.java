@@ -17,6 +17,10 @@ final class RowAllowance {
 
     void take(int newRows) {
         rows += newRows;
+    }
+
+    /** Only an event that adds to more than its own share of rows can be to blame. */
+    void requireKept() {
         if (rows > FREE_ROWS + ROWS_PER_EVENT * events) {
             throw new IllegalStateException("the job made " + rows + " rows from " + events
                     + " events since its last flush, and may make " + FREE_ROWS + " and " + ROWS_PER_EVENT

@@ -1,5 +1,6 @@
 package dev.switchyard.core.worker;
 
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.core.block.Names;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowState;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One smallest window's rows since they were last committed. The bulk of them are added by their series' number, with
- * no look-up. The rest, and whatever does not fit such a cell, are added by name. A series may so have several rows.
+ * no look-up. The rest, and whatever does not fit such a cell, are added by name, many at once, so that
+ * their cache misses overlap. A series may so have several rows.
  */
 final class Tally {
     private static final int SCALE_BITS = 8;
@@ -20,7 +22,13 @@ final class Tally {
     private static final long ONE = 1L << COUNT_SHIFT;
     private static final long ONE_WITHOUT_VALUE = ONE | 1L << SCALE_BITS;
 
-    final RowTable byName = new RowTable();
+    private static final int MOST_WAITING_BYTES = 32 * 1024;
+
+    private final RowAllowance allowance;
+    private final RowTable byName = new RowTable();
+    /** Rows that have yet to be added to {@link #byName}. */
+    private final Encoder waiting = new Encoder();
+
     private final RowState state = new RowState();
     private @Nullable Names names;
     /**
@@ -31,12 +39,39 @@ final class Tally {
     /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
     long touched;
 
+    Tally(RowAllowance allowance) {
+        this.allowance = allowance;
+    }
+
+    /** Where to write a row that is to be added by name. */
+    Encoder waiting() {
+        return waiting;
+    }
+
+    void mergeIfMany() {
+        if (waiting.size() >= MOST_WAITING_BYTES) {
+            merge(0);
+        }
+    }
+
+    /** Adds all that waits. Returns how many new rows came of what lay from this offset on. */
+    int merge(int offset) {
+        int before = byName.size();
+        byName.addAll(new Bytes(waiting.array(), 0, offset));
+        int between = byName.size();
+        byName.addAll(new Bytes(waiting.array(), offset, waiting.size() - offset));
+        waiting.truncate(0);
+        allowance.take(byName.size() - before);
+        return byName.size() - between;
+    }
+
     /** From now on, series are numbered as in these names. */
     void numberBy(Names current) {
         if (!current.equals(names)) {
             Names old = names;
             for (int series = 0; old != null && 2 * series < cells.length; series++) {
                 evict(old, series);
+                mergeIfMany();
             }
             names = current;
         }
@@ -57,7 +92,7 @@ final class Tally {
     void add(Names from, int series, Amount amount) {
         // With a long grace, a window stays open after its cells were last grown.
         if (!from.equals(names) || 2 * series >= cells.length || !amount.isNarrow()) {
-            byName.add(from.array(), from.offset(series), from.length(series), 1, amount);
+            RowReader.write(waiting, from.array(), from.offset(series), from.length(series), 1, amount);
             return;
         }
         long head = cells[2 * series];
@@ -79,7 +114,7 @@ final class Tally {
 
     private void evict(Names from, int series) {
         if (count(series) > 0) {
-            byName.add(from.array(), from.offset(series), from.length(series), stateOf(series));
+            write(from, series, waiting);
             cells[2 * series] = 0;
             cells[2 * series + 1] = 0;
         }
@@ -92,6 +127,7 @@ final class Tally {
                 write(from, series, commit.row(windowStartS));
             }
         }
+        merge(0);
         byName.forEach(row -> byName.write(row, commit.row(windowStartS)));
     }
 
