@@ -74,6 +74,7 @@ public class WorkerCost {
                 public void ended(WorkerReport.Stuck stuck) { if (stuck != null) System.out.println("ENDED " + stuck); }
             });
         }
+        long loaded = cpu(pid)[0];
         long start = System.nanoTime(), size = 0;
         long[] cold = null;
         List<LogEntry> gathered = new ArrayList<>();
@@ -92,7 +93,7 @@ public class WorkerCost {
         java.util.concurrent.locks.LockSupport.parkNanos(500_000_000);
         long[] end = cpu(pid);
         double events = (SECONDS - COLD_S) * (double) rate;
-        System.out.printf("first %d s: %5d ms | then ns/event: all %4.0f, job %4.0f, main %3.0f, JIT %3.0f | commits %4.1f B/event | %s%n", COLD_S,
+        System.out.printf("start %4d ms, with the first %d s %5d ms | then ns/event: all %4.0f, job %4.0f, main %3.0f, JIT %3.0f | commits %4.1f B/event | %s%n", loaded / 1_000_000, COLD_S,
                 cold[0] / 1_000_000, (end[0] - cold[0]) / events, (end[1] - cold[1]) / events, (end[2] - cold[2]) / events,
                 (end[3] - cold[3]) / events, bytes.get() / (double) SECONDS / rate, name);
         worker.close();

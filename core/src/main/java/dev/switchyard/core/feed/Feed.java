@@ -99,8 +99,7 @@ public final class Feed implements RunListener {
         if (fedIndex < source.state().index()) {
             if (mayFeed()) {
                 reading = true;
-                source.read(
-                        fedIndex + 1, worker.maxUncreditedBytes() / PARTS, this::feedStored, () -> ended(null));
+                source.read(fedIndex + 1, worker.maxUncreditedBytes() / PARTS, this::feedStored, () -> ended(null));
             }
         } else if (!marked && !closed) {
             marked = true;

@@ -9,7 +9,6 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.Arrays;
@@ -123,7 +122,8 @@ public final class Computation implements LogReader.Listener {
         int slot = (int) (window.startS() / window.sizeS()) & (recent.length - 1);
         OpenWindow open = recent[slot];
         if (open == null || open.startS != window.startS()) {
-            open = windows.computeIfAbsent(window.startS(), startS -> new OpenWindow(window, share(window), new Tally(allowance)));
+            open = windows.computeIfAbsent(
+                    window.startS(), startS -> new OpenWindow(window, share(window), new Tally(allowance)));
             recent[slot] = open;
         }
         return open;
@@ -142,7 +142,8 @@ public final class Computation implements LogReader.Listener {
 
     @Override
     public void tick(long fromS, long toS, boolean flush) {
-        Map<Long, OpenWindow> due = flush ? windows : windows.headMap(toS - settings.graceS() - settings.smallestS(), true);
+        Map<Long, OpenWindow> due =
+                flush ? windows : windows.headMap(toS - settings.graceS() - settings.smallestS(), true);
         if (toS > task.cursorS()) {
             CommitWriter commit = new CommitWriter(task, build, fromS, toS, chunkBytes, out);
             due.values().forEach(window -> window.tally.writeTo(commit, window.startS));

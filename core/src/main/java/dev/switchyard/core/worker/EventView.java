@@ -18,18 +18,18 @@ final class EventView implements Event {
 
     /** Whether the job has asked for any tenant's or meter's name. */
     boolean readsNames() {
- return readsNames;
-}
+        return readsNames;
+    }
 
     @Override
     public String tenant() {
-readsNames = true;
+        readsNames = true;
         return reader.tenant();
     }
 
     @Override
     public String meter() {
-readsNames = true;
+        readsNames = true;
         return reader.meter();
     }
 

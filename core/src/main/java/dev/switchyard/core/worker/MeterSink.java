@@ -50,7 +50,7 @@ final class MeterSink implements Meters {
             Rules.rowsOfOneEvent(newRows + tally.merge(firstWaitingAt));
             allowance.requireKept();
         }
- newRows = 0;
+        newRows = 0;
         additions = 0;
         tally.mergeIfMany();
     }

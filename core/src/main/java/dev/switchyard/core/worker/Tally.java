@@ -1,11 +1,11 @@
 package dev.switchyard.core.worker;
 
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.core.block.Names;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

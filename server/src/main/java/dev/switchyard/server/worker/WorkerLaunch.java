@@ -1,10 +1,14 @@
 package dev.switchyard.server.worker;
 
 import dev.switchyard.worker.WorkerMain;
+import java.io.File;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** A worker's command line and environment. */
 final class WorkerLaunch {
@@ -14,6 +18,9 @@ final class WorkerLaunch {
     /** A JVM refuses to start with two collectors, or with a least heap above its largest. */
     private static final Pattern NODES_OWN =
             Pattern.compile("(?<!\\S)(-XX:[+-]Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC|-Xm[nsx]\\S+)(?!\\S)");
+
+    private static final Pattern WORKERS_OWN =
+            Pattern.compile("(switchyard-(worker|core|protocol|job-api)|hash4j)-[^/]*$");
 
     private WorkerLaunch() {}
 
@@ -34,12 +41,20 @@ final class WorkerLaunch {
                         "-XX:+DisplayVMOutputToStderr",
                         "-Xlog:disable",
                         "-cp",
-                        System.getProperty("java.class.path"),
+                        ownJarsFirst(System.getProperty("java.class.path")),
                         WorkerMain.class.getName(),
                         name)
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
         narrow(builder.environment());
         return builder;
+    }
+
+    /** A JVM opens and searches every jar before the one that has a class, and a node has a hundred. */
+    private static String ownJarsFirst(String classPath) {
+        return Arrays.stream(classPath.split(File.pathSeparator))
+                .sorted(Comparator.comparing(
+                        entry -> !WORKERS_OWN.matcher(entry).find()))
+                .collect(Collectors.joining(File.pathSeparator));
     }
 
     /** Other options stay, since a job may need a system property. */
