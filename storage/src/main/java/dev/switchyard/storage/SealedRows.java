@@ -36,7 +36,10 @@ record SealedRows(RocksSealedStore store, ColumnFamilyHandle family, Window wind
         int bucket = Partitioner.bucket(tenant);
         Bytes whole = store.get(family, SealedKeys.block(window, bucket));
         if (!whole.isEmpty()) {
-            return Source.of(List.of(RowReader.rowsOf(tenant, whole)));
+            // A release before 0.3.0 stored a bucket of any size as one page.
+            Source<Bytes> pieces =
+                    whole.length() > BATCH_BYTES ? Page.cut(whole, BATCH_BYTES) : Source.of(List.of(whole));
+            return pieces.map(piece -> RowReader.rowsOf(tenant, piece));
         }
         byte[] mark = Page.mark(Bytes.utf8(tenant));
         return new Scan(

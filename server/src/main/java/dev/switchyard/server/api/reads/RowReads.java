@@ -32,7 +32,9 @@ import java.util.stream.Stream;
  * and a failover gives a clean 503 and no reply that breaks off.
  */
 public final class RowReads implements AutoCloseable {
-    private static final ReadLimiter.Limits SMALL = new ReadLimiter.Limits(24, 16, 20_000, Duration.ofSeconds(10));
+    /** The most that one small read holds, with its rows in each of a reply's groups. */
+    private static final int SMALL_READ_BYTES = 3 * RowSink.PAGE_BYTES;
+
     private static final ReadLimiter.Limits LARGE = new ReadLimiter.Limits(3, 2, 256, Duration.ofMinutes(2));
     private static final Duration ROOM_PATIENCE = Duration.ofSeconds(2);
 
@@ -69,7 +71,11 @@ public final class RowReads implements AutoCloseable {
     public RowReads(LedgerClient ledger, RowFiles files, MemoryAccount account) {
         this.ledger = ledger;
         this.files = files;
-        small = new ReadLimiter(SMALL, reader -> refusal(account, reader, "reads waiting"), renderers.prompt());
+        long turns = Math.max(3, Math.min(24, account.limitBytes() / SMALL_READ_BYTES));
+        small = new ReadLimiter(
+                new ReadLimiter.Limits(turns, turns * 2 / 3, 20_000, Duration.ofSeconds(5)),
+                reader -> new Problem(503, "this node's earlier reads still wait for the ledger"),
+                renderers.prompt());
         large = new ReadLimiter(LARGE, reader -> refusal(account, reader, "large reads waiting"), renderers.prompt());
         room = new ReadLimiter(
                 new ReadLimiter.Limits(account.limitBytes(), account.limitBytes() / 2, 64, ROOM_PATIENCE),
