@@ -32,6 +32,13 @@ final class WorkerLaunch {
                         "-XX:+UseSerialGC",
                         "-XX:+UseTransparentHugePages",
                         "-XX:-UsePerfData",
+                        // A ramp starts new JVMs, whose compilers would work through the same few methods again in
+                        // each of their callers. These save a fifth of the first 20 s (journal/worker-feed.md).
+                        "-XX:InlineSmallCode=600",
+                        "-XX:Tier4InvocationThreshold=100000",
+                        "-XX:Tier4MinInvocationThreshold=5000",
+                        "-XX:Tier4CompileThreshold=500000",
+                        "-XX:Tier4BackEdgeThreshold=2000000",
                         // Windows wait for the job, so on a busy core only its compilers give way to acks.
                         "-XX:ThreadPriorityPolicy=1",
                         "-XX:CompilerThreadPriority=6",
