@@ -1,6 +1,5 @@
 package dev.switchyard.storage.identity;
 
-import dev.switchyard.core.partition.Fingerprints;
 import java.io.FileOutputStream;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
@@ -29,12 +28,13 @@ public class MappedBench {
         SplittableRandom random = new SplittableRandom(1);
         long each = Long.parseLong(args[1]) * 1_000_000 / TABLES;
         List<TagFile> files = new ArrayList<>();
-        Fingerprints batch = new Fingerprints();
+        Decoded batch = new Decoded();
         for (int t = 0; t < TABLES; t++) {
             try (TagTable table = TagTable.withRoomFor(each)) {
                 for (long done = 0; done < each; done += 1000) {
-                    batch.clear();
-                    for (int i = 0; i < 1000; i++) batch.add(random.nextLong(), 0);
+                    batch.size = 0;
+                    batch.extend(1000);
+                    for (int i = 0; i < 1000; i++) batch.highs[i] = random.nextLong();
                     table.insert(batch, 0);
                 }
                 files.add(new TagFile(Path.of(args[0], "tags-" + t), table.lines(), List.of()));

@@ -104,6 +104,15 @@ final class OpenSegment {
         times = length == 0 ? times : times.and(theirs);
     }
 
+    /** It must have no claims. */
+    void add(Decoded identities, EventTimes theirs) {
+        for (int i = 0; i < identities.size; i++) {
+            put(identities.highs[i], identities.lows[i]);
+        }
+        count += identities.size;
+        times = times.and(theirs);
+    }
+
     private void put(long high, int low) {
         int block = SegmentFormat.block(high, filled.length);
         int slot = filled[block];
@@ -145,10 +154,10 @@ final class OpenSegment {
     }
 
     /** With the claims. The list is reused. */
-    void forEachBlock(Consumer<Fingerprints> taker) {
-        Fingerprints batch = new Fingerprints();
+    void forEachBlock(Consumer<Decoded> taker) {
+        Decoded batch = new Decoded();
         for (int block = 0; block < filled.length; block++) {
-            batch.clear();
+            batch.size = 0;
             SegmentFormat.CURRENT.decode(bytes, block * room * ENTRY_BYTES, filled[block], block, filled.length, batch);
             taker.accept(batch);
         }

@@ -150,7 +150,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
         long keepThrough = 0;
         long afterIndex = Long.MAX_VALUE;
         for (Segment part : group) {
-            reader.read(part, batch -> open.add(batch, 0, batch.size(), part.times()));
+            reader.read(part, batch -> open.add(batch, part.times()));
             keepThrough = Math.max(
                     keepThrough, Objects.requireNonNull(part.generationEnd()).keepThrough());
             afterIndex = Math.min(afterIndex, part.key().afterIndex());

@@ -12,8 +12,8 @@ import java.util.function.BooleanSupplier;
  * volumes would take a line each. It can neither grow nor forget, so it is built again from the files when it is worn.
  */
 final class Screen implements AutoCloseable {
-    /** It then lets 1% of new events through. */
-    private static final int BITS_EACH_WHEN_NEW = 11;
+    /** It then lets under 1% of new events through. */
+    private static final int BITS_EACH_WHEN_NEW = 12;
     /** And 4% by now. */
     private static final int BITS_EACH_WHEN_WORN = 7;
 
@@ -21,6 +21,7 @@ final class Screen implements AutoCloseable {
     /** A build takes one range of fingerprints at a time from every segment, so that it writes within the cache. */
     private static final long SLICE_BYTES = 512 << 10;
 
+    private static final int MOST_SLICES = 1024;
     private static final int BATCH = 256;
 
     private final long lines;
@@ -41,20 +42,22 @@ final class Screen implements AutoCloseable {
 
     /** Reads, checks and adds the segments, on any thread. It is closed if that fails, and incomplete if it is cancelled. */
     Screen with(List<Segment> segments, BooleanSupplier cancelled) {
-        long before = entries;
-        int slices = (int) Math.min(SegmentFormat.MIN_BLOCKS, Long.highestOneBit(1 + memoryBytes() / SLICE_BYTES));
+        int slices = (int) Math.min(MOST_SLICES, Long.highestOneBit(1 + memoryBytes() / SLICE_BYTES));
         SegmentReader reader = new SegmentReader();
         try {
             for (int slice = 0; slice < slices && !cancelled.getAsBoolean(); slice++) {
                 for (Segment segment : segments) {
-                    reader.read(segment, slice, slices, this::addAll);
+                    // A segment with few blocks is read in fewer, wider slices.
+                    int each = Math.max(1, slices / segment.header().blocks());
+                    if (slice % each == 0) {
+                        reader.read(segment, slice / each, slices / each, this::addAll);
+                    }
                 }
             }
         } catch (RuntimeException e) {
             close();
             throw e;
         }
-        entries = before + segments.stream().mapToLong(Segment::count).sum();
         return this;
     }
 
@@ -68,10 +71,19 @@ final class Screen implements AutoCloseable {
                 || memory.bytes() > 2 * bytesFor(entriesInMemory);
     }
 
-    void addAll(Fingerprints identities) {
-        for (int i = 0; i < identities.size(); i++) {
-            entries += lacked(identities.high(i), (int) identities.low(i), -1);
+    void addAll(Decoded identities) {
+        long[] highs = identities.highs;
+        int[] lows = identities.lows;
+        for (int i = 0, count = identities.size; i < count; i++) {
+            long line = line(highs[i]);
+            long first = firstWord(line, highs[i]);
+            long second = secondWord(line, highs[i]);
+            long firstBits = UNSAFE.getLong(first) | threeBits(lows[i]);
+            long secondBits = UNSAFE.getLong(second) | threeBits((int) highs[i]);
+            UNSAFE.putLong(first, firstBits);
+            UNSAFE.putLong(second, secondBits);
         }
+        entries += identities.size;
     }
 
     /**

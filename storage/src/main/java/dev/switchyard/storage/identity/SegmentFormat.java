@@ -1,6 +1,5 @@
 package dev.switchyard.storage.identity;
 
-import dev.switchyard.core.partition.Fingerprints;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.invoke.MethodHandles;
@@ -76,13 +75,20 @@ enum SegmentFormat {
     }
 
     /** Appends a block's fingerprints. */
-    void decode(byte[] bytes, int from, int entries, int block, int blocks, Fingerprints into) {
-        long top = (long) block << -Integer.numberOfTrailingZeros(blocks) & TOP_BYTE;
-        for (int at = from, end = from + entries * entryBytes; at < end; at += entryBytes) {
-            if (this == CURRENT) {
-                into.add(top | (long) LONG.get(bytes, at + 3) >>> Byte.SIZE, (int) INT.get(bytes, at));
-            } else {
-                into.add((long) LONG.get(bytes, at), (int) INT.get(bytes, at + Long.BYTES));
+    void decode(byte[] bytes, int from, int entries, int block, int blocks, Decoded into) {
+        int first = into.extend(entries);
+        long[] highs = into.highs;
+        int[] lows = into.lows;
+        if (this == CURRENT) {
+            long top = (long) block << -Integer.numberOfTrailingZeros(blocks) & TOP_BYTE;
+            for (int i = 0; i < entries; i++) {
+                highs[first + i] = top | (long) LONG.get(bytes, from + i * ENTRY_BYTES + 3) >>> Byte.SIZE;
+                lows[first + i] = (int) INT.get(bytes, from + i * ENTRY_BYTES);
+            }
+        } else {
+            for (int i = 0; i < entries; i++) {
+                highs[first + i] = (long) LONG.get(bytes, from + i * entryBytes);
+                lows[first + i] = (int) INT.get(bytes, from + i * entryBytes + Long.BYTES);
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.switchyard.storage.identity;
 
-import dev.switchyard.core.partition.Fingerprints;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,26 +10,25 @@ final class SegmentReader {
     private static final int BATCH = 1024;
 
     private final OpenFiles files = new OpenFiles();
-    private final Fingerprints batch = new Fingerprints();
+    private final Decoded batch = new Decoded();
 
     /** Gives its fingerprints in the order of their blocks. The list is reused. */
-    void read(Segment segment, Consumer<Fingerprints> taker) {
+    void read(Segment segment, Consumer<Decoded> taker) {
         read(segment, 0, 1, taker);
     }
 
-    /** Gives at least those of one in so many equal ranges, which are a power of two. */
-    void read(Segment segment, int slice, int slices, Consumer<Fingerprints> taker) {
-        long blocks = segment.header().blocks();
-        int first = (int) (slice * blocks / slices);
-        visit(segment, first, Math.max(first + 1, (int) ((slice + 1) * blocks / slices)), taker);
+    /** Gives those of one in so many equal ranges, which are a power of two and no more than its blocks. */
+    void read(Segment segment, int slice, int slices, Consumer<Decoded> taker) {
+        int each = segment.header().blocks() / slices;
+        visit(segment, slice * each, (slice + 1) * each, taker);
     }
 
     void check(Segment segment) {
         visit(segment, 0, segment.header().blocks(), null);
     }
 
-    private void visit(Segment segment, int first, int end, @Nullable Consumer<Fingerprints> taker) {
-        batch.clear();
+    private void visit(Segment segment, int first, int end, @Nullable Consumer<Decoded> taker) {
+        batch.size = 0;
         try {
             int[] before = segment.directory(first, end, files);
             for (int block = first; block < end; ) {
@@ -51,7 +49,7 @@ final class SegmentReader {
      *
      * @param before the directory from block {@code first} on
      */
-    private int visitChunk(Segment segment, int[] before, int first, int from, @Nullable Consumer<Fingerprints> taker)
+    private int visitChunk(Segment segment, int[] before, int first, int from, @Nullable Consumer<Decoded> taker)
             throws IOException {
         Segment.Header header = segment.header();
         SegmentFormat format = header.format();
@@ -72,9 +70,9 @@ final class SegmentReader {
             }
             if (taker != null) {
                 format.decode(bytes, at, entries, block, header.blocks(), batch);
-                if (batch.size() >= BATCH) {
+                if (batch.size >= BATCH) {
                     taker.accept(batch);
-                    batch.clear();
+                    batch.size = 0;
                 }
             }
             at = next;

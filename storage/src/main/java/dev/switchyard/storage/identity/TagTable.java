@@ -2,7 +2,6 @@ package dev.switchyard.storage.identity;
 
 import static org.agrona.UnsafeAccess.UNSAFE;
 
-import dev.switchyard.core.partition.Fingerprints;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -122,17 +121,19 @@ final class TagTable implements AutoCloseable {
     }
 
     /** The caller must stay within its capacity. */
-    void insert(Fingerprints identities, int stamp) {
+    void insert(Decoded identities, int stamp) {
+        long[] highs = identities.highs;
+        int count = identities.size;
         long firstLine = address(0);
         long firstSide = sideAddress(0);
         int sum = 0;
-        for (int i = 0; i < identities.size(); i++) {
-            long line = home(identities.high(i), lines);
+        for (int i = 0; i < count; i++) {
+            long line = home(highs[i], lines);
             sum += UNSAFE.getByte(firstLine + line * LINE_BYTES) + UNSAFE.getByte(firstSide + line * SIDE_BYTES);
         }
         touched = sum;
-        for (int i = 0; i < identities.size(); i++) {
-            long high = identities.high(i);
+        for (int i = 0; i < count; i++) {
+            long high = highs[i];
             int place = home(high, lines);
             int slot;
             while ((slot = UNSAFE.getByte(firstSide + (long) place * SIDE_BYTES + SLOTS)) == SLOTS) {
