@@ -1,6 +1,6 @@
 package dev.switchyard.server.http;
 
-/** How many loops senders are spread over, besides the first. It grows at once, and shrinks slowly. */
+/** How many loops senders are spread over, besides the first. It grows quickly, and shrinks slowly. */
 final class LoopCount {
     /** Requests begin to queue at this share of a loop's time. */
     private static final double BUSY = 0.7;
@@ -12,6 +12,7 @@ final class LoopCount {
     private final int most;
     private int count;
     private int easyLooks;
+    private boolean wasBusy;
 
     LoopCount(int most) {
         this.most = most;
@@ -21,7 +22,10 @@ final class LoopCount {
     int look(double busiest, double total) {
         int fewer = count <= 2 ? 0 : count - 1;
         easyLooks = total <= EASY * Math.max(1, fewer) ? easyLooks + 1 : 0;
-        if (busiest > BUSY) {
+        // One look may only have seen a pause of the process.
+        boolean staysBusy = wasBusy && busiest > BUSY;
+        wasBusy = busiest > BUSY;
+        if (staysBusy) {
             count = Math.min(most, Math.max(2, 2 * count));
             easyLooks = 0;
         } else if (easyLooks >= EASY_LOOKS) {
