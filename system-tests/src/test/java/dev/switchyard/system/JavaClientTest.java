@@ -69,7 +69,7 @@ class JavaClientTest {
         long pid = CLUSTER.local().pid(CLUSTER.local().names().get(0)).orElseThrow();
         ProcessHandle node = ProcessHandle.of(pid).orElseThrow();
         assertThat(niceValues(node))
-                .containsAllEntriesOf(Map.of("partitions", 0, "network", 0, "ledger", 0, "reads", 0, "VM Thread", 0))
+                .containsAllEntriesOf(Map.of("partitions", 0, "peers", 0, "ledger", 0, "reads", 0, "VM Thread", 0))
                 .containsAllEntriesOf(Map.of("C1 CompilerThre", 4, "bulk-reads", 8));
         assertThat(niceValues(node.children().findAny().orElseThrow()))
                 .containsAllEntriesOf(Map.of("job", 0, "VM Thread", 0, "C1 CompilerThre", 6));
