@@ -8,9 +8,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the cluster's adjustments, in order. */
 public final class AdjustmentPages {
+    public static final String BACKLOG =
+            "backfilled events are not adjustments yet, and status shows if a job is stuck on one";
+
     private static final int PAGE = 10_000;
 
+    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(10);
+
+    private record Backlog(int logsBehind) {}
+
     private AdjustmentPages() {}
+
+    /** Waits until every event that was backfilled before this call is in the adjustments. Returns whether it is. */
+    public static boolean awaitBackfills(ClusterApi api, Duration wait) {
+        long deadlineNs = System.nanoTime() + Math.max(wait.toNanos(), LEAST_PATIENCE.toNanos());
+        while (api.get("/v1/adjustments/backlog", Backlog.class).logsBehind > 0) {
+            if (System.nanoTime() - deadlineNs >= 0) {
+                return false;
+            }
+        }
+        return true;
+    }
 
     /** Hands over all that follow a position and were made before this call. A null tenant means all. */
     public static void read(ClusterApi api, long after, @Nullable String tenant, Consumer<Adjustments> consumer) {

@@ -14,6 +14,7 @@ import dev.switchyard.server.api.reads.AdjustedRowsRoute;
 import dev.switchyard.server.api.reads.AdjustmentsRoute;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.audit.Audits;
+import dev.switchyard.server.audit.BacklogRoute;
 import dev.switchyard.server.audit.RestateRoute;
 import dev.switchyard.server.control.ControlPlane;
 import dev.switchyard.server.control.Vitals;
@@ -224,6 +225,7 @@ public final class Node implements AutoCloseable {
                 budget);
         List<Route> routes = new ArrayList<>(List.of(audits.route()));
         routes.add(AdjustmentsRoute.of(ledger.adjustments(), readers.prompt()));
+        routes.add(BacklogRoute.of(ledger, caller, readers.prompt()));
         routes.add(keep(new RestateRoute(settings, control, ledger, caller, readers.bulk()))
                 .route());
         routes.add(new LateBilling(ingest.refusals(), ingest.gateway()).route());

@@ -189,10 +189,17 @@ class BackfillTest {
 
         user.awaitSealed(Window.containing(2, user.sendNow("after", 20) + 4));
         assertThat(biller.adjustments("poison")).isEmpty();
+        assertThat(exportOf("poison", "0s").exits(1).stderr()).contains("backfilled events are not adjustments yet");
         CLUSTER.done("deploy", "v3");
         CLUSTER.done("patch", "v2", "--like", "v3");
 
+        assertThat(exportOf("poison", "1m").exits(0).stdout()).contains("\"poison\",\"calls\",1,5,");
         assertThat(biller.awaitAdjustments("poison", 2)).containsExactly("2s 1 5 backfill v2", "10s 1 5 backfill v2");
+    }
+
+    private static Cli exportOf(String tenant, String wait) {
+        return CLUSTER.run(
+                "export", "--from", LONG_AGO, "--to", LONG_AGO.plusSeconds(10), "--tenant", tenant, "--wait", wait);
     }
 
     @Test

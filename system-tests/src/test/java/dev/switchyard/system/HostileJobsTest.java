@@ -53,6 +53,8 @@ class HostileJobsTest {
                 }
                 case "late" ->
                     CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS).execute(meters::addAsSent);
+                case "much-later" ->
+                    CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS).execute(meters::addAsSent);
                 case "surrogate" -> meters.add("a\ud800", 1);
                 case "flood", "shadow" -> IntStream.range(0, 10_000).forEach(i -> meters.add(event.id() + i, 1));
                 case "stdout" -> new PrintStream(new FileOutputStream(FileDescriptor.out), true).println("debug");
@@ -95,6 +97,19 @@ class HostileJobsTest {
         CLUSTER.done("patch", "v1", "--like", "stock");
         assertThat(finalTotals(mode, start)).containsExactly(new Usage.MeterTotal("calls", 1, BigDecimal.valueOf(7)));
         await("nothing is stuck", () -> !CLUSTER.run("status").stdout().contains("STUCK"));
+    }
+
+    @Test
+    void aPlainPatchBringsBackAdditionsThatCameAfterTheirCommit() {
+        CLUSTER.done("patch", "v1", "--jar", CLUSTER.jar(Hostile.class), "--set", "mode=much-later");
+        Instant start = send("much-later");
+        await("status names the cause", () -> CLUSTER.run("status").stdout().contains("after process had returned"));
+
+        CLUSTER.done("patch", "v1", "--like", "stock");
+
+        await("the window seals", () -> usage("much-later", start).sealed());
+        assertThat(finalTotals("much-later", start))
+                .containsExactly(new Usage.MeterTotal("calls", 1, BigDecimal.valueOf(7)));
     }
 
     @Test

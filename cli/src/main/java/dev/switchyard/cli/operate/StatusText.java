@@ -192,7 +192,10 @@ final class StatusText {
                         event.hasEvent() ? " in partition " + event.partition() : "",
                         stuck.node(),
                         switch (stuck.role()) {
-                            case OWNER -> "Its windows stay pending.";
+                            case OWNER ->
+                                event.inBackfill()
+                                        ? "Backfills and exports wait, but no window does."
+                                        : "Its windows stay pending.";
                             case SHADOW -> "It is a shadow, so no window waits.";
                             case GUARD, CLEARANCE -> "It is a guard's base, so the candidate's windows cannot seal.";
                             case REPLAY -> "It is recomputing, so its windows cannot seal.";

@@ -7,6 +7,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Text;
+import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -127,6 +128,9 @@ public final class ExportCommand implements Subcommand {
                 ? chosen.tiles(ClusterFacts.of(reads.api()).settings().windowsS())
                 : List.of(span);
         reads.await(spans, allowUnsealed, wait);
+        if (!AdjustmentPages.awaitBackfills(reads.api(), wait)) {
+            throw Failure.refused("nothing was exported. Some " + AdjustmentPages.BACKLOG + "; if none is, use --wait");
+        }
         return span == null
                 ? new PeriodExport(reads.api(), spans, tenant, chosenFormat())
                 : new WindowExport(reads, span, tenant, chosenFormat());

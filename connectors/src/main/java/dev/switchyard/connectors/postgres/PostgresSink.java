@@ -3,6 +3,7 @@ package dev.switchyard.connectors.postgres;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Outage;
 import dev.switchyard.core.backup.BackupRecord;
@@ -86,10 +87,14 @@ final class PostgresSink {
             Copier copier = new Copier(api, schema, connections, threads);
             for (ClusterFacts now = first; now.clusterId().equals(first.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
+                boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, Duration.ZERO);
                 adjustments += copier.copyAdjustments(now.logTime());
                 schema.prune(now.logTime());
                 databaseOutage.end();
                 clusterOutage.end();
+                if (lacksBackfills) {
+                    throw Failure.unknown("the copy is not complete: some " + AdjustmentPages.BACKLOG);
+                }
                 if (!follow) {
                     return new Summary(changes, adjustments, schema.position(Schema.Position.WINDOWS));
                 }

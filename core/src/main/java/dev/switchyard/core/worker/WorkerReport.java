@@ -1,6 +1,7 @@
 package dev.switchyard.core.worker;
 
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.job.internal.JobCall;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ public record WorkerReport(
     /** An event on which the job throws, hangs or runs out of memory. Its names are empty if no event is known. */
     public record Stuck(
             int partition, String tenant, String meter, String source, String id, Instant time, String error) {
+        public static final String IN_BACKFILL = "in a backfill: ";
+
         /** For a failure outside any event, which was noticed at this time. */
         public static Stuck withoutEvent(int partition, Instant time, String error) {
             return new Stuck(partition, "", "", "", "", time, error);
@@ -32,6 +35,16 @@ public record WorkerReport(
 
         public boolean hasEvent() {
             return !id.isEmpty();
+        }
+
+        /** Whether earlier commits may lack additions, so that going on from the last one is not enough. */
+        public boolean spoilsCommits() {
+            return error.contains(JobCall.LATE_USE);
+        }
+
+        /** Whether only adjustments wait for it. */
+        public boolean inBackfill() {
+            return error.startsWith(IN_BACKFILL);
         }
 
         /** To follow the name of what is stuck. */

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * and none once the job has returned, when they belong to another tenant's event.
  */
 public final class JobCall implements Event, Meters {
+    public static final String LATE_USE = "the job used an event or its meters after process had returned";
+
     private final Event event;
     private final Meters meters;
     private final Consumer<IllegalStateException> onLateUse;
@@ -53,8 +55,7 @@ public final class JobCall implements Event, Meters {
 
     private void requireOpen() {
         if (returned) {
-            IllegalStateException late =
-                    new IllegalStateException("the job used an event or its meters after process had returned");
+            IllegalStateException late = new IllegalStateException(LATE_USE);
             onLateUse.accept(late);
             throw late;
         }

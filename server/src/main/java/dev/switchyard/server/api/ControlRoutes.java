@@ -88,7 +88,37 @@ final class ControlRoutes {
     }
 
     private CompletableFuture<Response> command(Request request) {
-        return control.execute(request.json(Command.class), request.grant()).thenApply(ControlRoutes::render);
+        Command command = request.json(Command.class);
+        CompletableFuture<Outcome> outcome = command instanceof Command.Patch patch && !patch.recompute()
+                ? patch(patch, request.grant())
+                : control.execute(command, request.grant());
+        return outcome.thenApply(ControlRoutes::render);
+    }
+
+    /** Also recomputes if the old build's commits may lack additions. A patch must get through even if that cannot. */
+    private CompletableFuture<Outcome> patch(Command.Patch patch, Grant grant) {
+        return control.status()
+                .thenApply(status -> status.stuck().stream()
+                        .anyMatch(stuck -> stuck.version().equals(patch.version())
+                                && stuck.event().spoilsCommits()))
+                .exceptionally(failure -> false)
+                .thenCompose(spoiled -> spoiled ? recomputeOrPatch(patch, grant) : control.execute(patch, grant));
+    }
+
+    private CompletableFuture<Outcome> recomputeOrPatch(Command.Patch patch, Grant grant) {
+        Command recompute = new Command.Patch(patch.version(), patch.jarSha256(), patch.settings(), patch.like(), true);
+        return control.execute(recompute, grant)
+                .thenCompose(tried -> tried.kind() != Outcome.Kind.REFUSED
+                        ? CompletableFuture.completedFuture(tried)
+                        : control.execute(patch, grant).thenApply(plain -> warned(plain, tried.message())));
+    }
+
+    private static Outcome warned(Outcome patched, String refusal) {
+        String warning =
+                ". Its totals may lack additions of the old build, and could not be computed again: " + refusal;
+        return patched.succeeded()
+                ? new Outcome(patched.kind(), patched.message() + warning, patched.reply())
+                : patched;
     }
 
     private CompletableFuture<Response> preview(Request request) {

@@ -25,10 +25,13 @@ import java.util.stream.Stream;
 final class Replays {
     private static final int RECOMPUTE = 50;
     private static final int PREPARE = 85;
+    private static final int RECORDED = 86;
     private static final int FORMAT = 2;
     private static final int PARTITIONS_AT_ONCE = 8;
     private static final Duration PATIENCE = Duration.ofMinutes(20);
     private static final Duration BACKFILL_PATIENCE = Duration.ofSeconds(30);
+
+    private static final Duration BACKLOG_PATIENCE = Duration.ofSeconds(2);
 
     private record Preparation(int partition, long fromS) {}
 
@@ -44,6 +47,7 @@ final class Replays {
     static void serve(RpcRegistry peerPort, Partitions partitions) {
         peerPort.register(RECOMPUTE, body -> recompute(decode(body, Replay.class), partitions));
         peerPort.register(PREPARE, body -> prepare(decode(body, Preparation.class), partitions));
+        peerPort.register(RECORDED, body -> recorded(decode(body, Integer.class), partitions));
     }
 
     private static <T> T decode(Bytes body, Class<T> type) {
@@ -77,6 +81,15 @@ final class Replays {
                         }));
     }
 
+    private static CompletableFuture<Bytes> recorded(int partition, Partitions partitions) {
+        requireLeading(partitions, partition);
+        return partitions
+                .whenRecorded(partition)
+                .orTimeout(BACKLOG_PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .handle((recorded, timeout) ->
+                        new Encoder().putBoolean(timeout == null).bytes());
+    }
+
     private static void requireLeading(Partitions partitions, int partition) {
         if (!partitions.leads(partition)) {
             throw new RpcException(RpcException.Kind.NOT_LEADER, "this node does not lead the partition");
@@ -86,6 +99,16 @@ final class Replays {
     /** Waits for the backfills so far to be recorded. Fails unless the log holds every event from that time on. */
     CompletableFuture<Bytes> prepare(int partition, long fromS) {
         return call(partition, PREPARE, BACKFILL_PATIENCE.multipliedBy(3), new Preparation(partition, fromS));
+    }
+
+    /** Whether the ledger has every backfill that is in the log now, or gets it in a moment. */
+    CompletableFuture<Boolean> hasRecorded(int partition) {
+        return caller.call(GroupId.partition(partition), RECORDED, BACKLOG_PATIENCE.multipliedBy(3), request(partition))
+                .thenApply(reply -> new Decoder(reply).getBoolean());
+    }
+
+    private static Bytes request(Object order) {
+        return new Encoder().putByte(FORMAT).putJson(order).bytes();
     }
 
     /** Adds the answers to the tables, a few at a time. It gives false, and stops, if they pass a replay's limit. */
@@ -120,8 +143,7 @@ final class Replays {
     }
 
     private CompletableFuture<Bytes> call(int partition, int method, Duration patience, Object order) {
-        Bytes request = new Encoder().putByte(FORMAT).putJson(order).bytes();
-        return caller.call(GroupId.partition(partition), method, patience, request)
+        return caller.call(GroupId.partition(partition), method, patience, request(order))
                 .exceptionally(error -> {
                     Throwable cause = Futures.cause(error);
                     boolean refused =

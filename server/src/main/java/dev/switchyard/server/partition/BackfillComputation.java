@@ -98,7 +98,7 @@ final class BackfillComputation implements RunListener {
                     event.source(),
                     event.id(),
                     event.time(),
-                    "in a backfill, for which only adjustments wait: " + event.error()));
+                    WorkerReport.Stuck.IN_BACKFILL + event.error()));
         }
         result.completeExceptionally(new IllegalStateException(event == null ? "the worker died" : event.error()));
     }
