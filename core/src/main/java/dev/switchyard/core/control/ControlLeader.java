@@ -273,7 +273,8 @@ public final class ControlLeader {
         if (births != null) {
             return splitter.born(births);
         }
-        return new ReplicaBalancer(state.roster, census, nowMs).plan();
+        Optional<Change.Moves> moves = new ReplicaBalancer(state.roster, census, nowMs).plan();
+        return moves.isEmpty() && state.roster.moves().isEmpty() && state.timeS() > 0 ? splitter.split() : moves;
     }
 
     private void orderMoves() {

@@ -8,8 +8,8 @@ import java.util.TreeMap;
 
 /** Doubles the logs whenever that leaves a node no more of them than it had at the founding. */
 record LogSplitter(Charter charter, ControlState state, Census census, long nowMs) {
-    /** A node that has just started may not stay. */
-    private static final long STEADY_MS = 10_000;
+    /** By then new nodes have been given replicas, which leaves the old ones room for the split. */
+    private static final long STEADY_MS = 2 * ReplicaBalancer.STEADY_MS;
     /** After this, a replica that is still missing is rebuilt from the others, as after the loss of a disk. */
     private static final long BIRTH_PATIENCE_S = 30;
 
@@ -17,7 +17,7 @@ record LogSplitter(Charter charter, ControlState state, Census census, long nowM
     Optional<Change> split() {
         int doubled = 2 * state.timeline.routing().logs(state.settings);
         long nodes = state.roster.seats().values().stream()
-                .filter(seat -> !seat.draining())
+                .filter(seat -> !seat.draining() && census.upForMs(seat.member().name(), nowMs) >= STEADY_MS)
                 .count();
         boolean wanted = doubled <= state.settings.partitions()
                 && (long) doubled * charter.founders().size() <= nodes * state.settings.logs();
