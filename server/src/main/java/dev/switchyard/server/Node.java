@@ -197,6 +197,7 @@ public final class Node implements AutoCloseable {
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         ingest.serve(clientPort, peerPort);
+        host.onLeaderChange(ingest::leaderChanged);
 
         int port = config.self().port();
         peerPort.listen(config.bindHost(), port + 2);

@@ -13,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
  *
  * @param workers for all that may block; it drops tasks once the host is closed
  * @param timer for what must not block
+ * @param leaderChanged is told when a replica hears of another leader
  */
 record HostContext(
         RatisHost.Config config,
@@ -21,7 +22,8 @@ record HostContext(
         ScheduledExecutorService timer,
         ReplicaHost.Machines machines,
         BulkLimits bulk,
-        Loaders loaders) {
+        Loaders loaders,
+        Runnable leaderChanged) {
     String node() {
         return config.node();
     }

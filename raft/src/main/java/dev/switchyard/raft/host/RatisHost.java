@@ -68,6 +68,7 @@ public final class RatisHost implements ReplicaHost {
 
     private final ExecutorService openers = Executors.newFixedThreadPool(
             Math.max(4, Runtime.getRuntime().availableProcessors()), new DefaultThreadFactory("raft-opener", true));
+    private volatile Runnable leaderListener = () -> {};
     private final ScheduledExecutorService ticker = new TaskLoop("raft-ticker");
     private final ScheduledExecutorService scrubber = new TaskLoop("raft-scrubber");
     private final Map<GroupId, RatisReplica> replicas = new ConcurrentHashMap<>();
@@ -92,7 +93,14 @@ public final class RatisHost implements ReplicaHost {
             Function<String, @Nullable String> addresses,
             Machines machines) {
         context = new HostContext(
-                config, new Peers(rpc, addresses), this::execute, ticker, machines, new BulkLimits(), new Loaders());
+                config,
+                new Peers(rpc, addresses),
+                this::execute,
+                ticker,
+                machines,
+                new BulkLimits(),
+                new Loaders(),
+                () -> leaderListener.run());
         rejoiner = new Rejoiner(context, this);
         lifelines = new Lifelines(context, replicas.values());
         new PeerService(context, this).registerWith(peerPort);
@@ -271,6 +279,11 @@ public final class RatisHost implements ReplicaHost {
         replicas.put(folder.group(), replica);
         handles.put(folder.group(), replica.handle());
         return replica;
+    }
+
+    /** The one listener runs when any replica hears of another leader. It must not block, nor call a replica. */
+    public void onLeaderChange(Runnable listener) {
+        leaderListener = listener;
     }
 
     private void openLater(RatisReplica replica) {

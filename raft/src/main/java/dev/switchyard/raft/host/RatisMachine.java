@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -103,6 +105,11 @@ final class RatisMachine extends BaseStateMachine {
         Position snapshot = snapshots.last();
         Position last = snapshot.index() > start.index() ? snapshot : start;
         return last.index() < 0 ? null : new FileListSnapshotInfo(List.of(), last.toTermIndex());
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+        replica.host().leaderChanged().run();
     }
 
     @Override

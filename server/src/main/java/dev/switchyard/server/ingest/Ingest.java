@@ -33,7 +33,8 @@ public final class Ingest implements AutoCloseable {
     /** For the client port. A router's requests stay well below it. */
     public static final int MAX_REQUEST_BYTES = 8 << 20;
 
-    private static final long LOOK_MS = 40;
+    /** A new leader is told of at once. This is for the rest: members, splits, and groups that have no leader. */
+    private static final long LOOK_MS = 250;
     /** Long enough to outlast an election, and short enough for an HTTP client to wait. */
     private static final Duration GATEWAY_PATIENCE = Duration.ofSeconds(5);
 
@@ -108,6 +109,11 @@ public final class Ingest implements AutoCloseable {
         peerPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(localBackfill, request));
         refusals.serve(peerPort);
         loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Has this node's watchers told soon. */
+    public void leaderChanged() {
+        loop.execute(this::look);
     }
 
     /** Whether a token may use the client port. */

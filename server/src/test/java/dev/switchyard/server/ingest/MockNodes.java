@@ -132,6 +132,7 @@ final class MockNodes implements AutoCloseable {
         for (int node : told) {
             nodes.get(node).leader = leader;
             nodes.get(node).term.incrementAndGet();
+            nodes.get(node).ingest.leaderChanged();
         }
     }
 
