@@ -13,7 +13,7 @@ tenth of the store. A full one is written once and never changes. The number of 
 on disk, which leaves 2.5 bytes in memory. The same file loads at a start, goes into snapshots, and serves look-ups once its table has
 left memory. A fingerprint takes 11 bytes, since its block tells the twelfth.
 
-Ten or more tables would cost a leader as many cache misses. So a leader alone adds a **screen**: a Bloom filter of 7 to 11 bits an
+Ten or more tables would cost a leader as many cache misses. So a leader alone adds a **screen**: a Bloom filter of 7 to 12 bits an
 identity, which it builds from the files in the background. A new leader judges at once without it.
 
 ## Options
@@ -26,8 +26,11 @@ process in ns an event, growing and then steady. Reads are of files, for each 1,
 | Rings (`rings/`) | 379, 146 | 86, 48 | 16.7, 16.2 | 9.1 | 14 to 36 |
 | Rings with 12-bit tags | 408, 217 | not run | about 12, reasoned | 16.1 | 28 |
 | Volumes of a quarter, all probed (`probe-all/`) | 459, 223 | 86, 83 | 10.0, 11.0 | 7.7 | 7 to 11 |
+| **Volumes of a tenth, with a screen** | 292, 149 | 120, 74 | 10.3, 11.1 | 7.3 | 3.4 to 3.8 |
 
-The narrow rings only masked their tags, to count the reads that 24-bit slots would cause. They miss the goal even so.
+The narrow rings only masked their tags, to count the reads that 24-bit slots would cause. They miss the goal even so. The benchmark feeds
+a store ten times faster than a log does, so a second screen is being built for much of its time, and is counted. At 120 million a steady
+leader took 236 ns, and 131 with rings.
 
 **No index on followers** saves two thirds of the memory, but an election must then build it: 30 to 44 ns an identity, or 11 s and more
 for the 360 million of one busy log.
@@ -58,14 +61,22 @@ profile samples inside the store, in ns an event for three replicas. They are si
 | Files four times larger in small stores; suspects' blocks loaded together | 455 | Inserts fell from 75 to 43, and searching blocks from 56 to 24. |
 | Huge pages for small tables, by `mmap_threshold` | 425 | Within the noise. Not kept. |
 | The screen tested and set in one visit | 467, against 497 just before | |
+| The screen catches up in the background; three logs in place of six | 393 | Not one change's gain. |
+
+Decoding files into plain columns, and finer slices, then took a steady leader in the benchmark from 238 to 149 ns.
+
+With bare events at 1.5M/s on three logs, and stores of 50 million, rings took 474 ns and volumes 465. A node held 43.8 million identities in
+150 MB, which is 10.2 bytes for three replicas. When a node was killed under that load on six logs, acks paused for 1.4 s with rings, and
+for 0.4 s with volumes. Elections became quicker between those builds, so this shows only that volumes add less than 0.4 s at that size.
 
 ## Wrong guesses
 
 - **A batched cache miss would cost 5 ns.** A C loop took 19 to 29 on a busy VM of this kind. The first design, with seven tables
   and no screen, rested on that guess and was slower than the rings.
-- **60 ns an event.** Missed by a factor of eight, and the gain over the rings is about a tenth. Writing the files alone is 30 to 70 ns for three
-  replicas. The rest is flat: no part has a tenth. Each event that passes the screen costs about 2 µs, and rebuilding the screen more
+- **60 ns an event.** Missed by a factor of seven. Volumes cost about what rings did in a cluster, and more in a large steady store: they buy
+  memory, a quick start and the search on disk, not CPU. Writing the files alone is 20 to 100 ns for three replicas, and no other part has a fifth.
+  Each event that passes the screen costs about 2 µs, and rebuilding the screen more
   often costs what it saves.
 - **A new screen could catch up on the store's thread.** That paused the benchmark for 470 ms. It now catches up in the background.
 
-Disk writes rose from 12.1 to 14.7 bytes an identity on each replica, for the stored index.
+Disk writes rose from 12.1 to between 14.7 and 16.5 bytes an identity on each replica, for the stored index.
