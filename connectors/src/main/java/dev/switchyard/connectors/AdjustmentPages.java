@@ -15,14 +15,12 @@ public final class AdjustmentPages {
 
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(10);
 
-    private record Backlog(int logsBehind) {}
-
     private AdjustmentPages() {}
 
     /** Waits until every event that was backfilled before this call is in the adjustments. Returns whether it is. */
     public static boolean awaitBackfills(ClusterApi api, Duration wait) {
         long deadlineNs = System.nanoTime() + Math.max(wait.toNanos(), LEAST_PATIENCE.toNanos());
-        while (api.get("/v1/adjustments/backlog", Backlog.class).logsBehind > 0) {
+        while (api.logsBehindWithBackfills() > 0) {
             if (System.nanoTime() - deadlineNs >= 0) {
                 return false;
             }

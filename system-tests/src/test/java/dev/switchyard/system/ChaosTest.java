@@ -24,6 +24,7 @@ class ChaosTest {
         assertThat(report.get("broken")).isEmpty();
         assertThat(report.get("faults")).hasSize(6);
         assertThat(report.at("/checked/events").asLong()).isPositive();
+        assertThat(report.at("/checked/backfilled").asLong()).isPositive();
         assertThat(report.at("/checked/commands_done").asLong()).isPositive();
     }
 }

@@ -26,6 +26,7 @@ public final class Checker {
         NavigableMap<Long, OwnersRead> owners = new OwnerCheck(run, findings).check();
         new CommandCheck(run, owners, findings).check();
         new FeedCheck(run, findings).check();
+        long backfilled = new AdjustmentCheck(run, findings).check();
         checkLogTime(run, findings);
         checkRecovery(run, owners.keySet(), findings);
         Report.Checked checked = new Report.Checked(
@@ -34,6 +35,7 @@ public final class Checker {
                         .filter(fate -> fate.certain() && fate.earliestS() < fate.latestS())
                         .count(),
                 fates.stream().filter(fate -> !fate.certain()).count(),
+backfilled,
                 run.reads.stream().filter(Read::isFinal).count(),
                 run.all(OwnersRead.class).size(),
                 run.all(Entry.Order.class).stream()

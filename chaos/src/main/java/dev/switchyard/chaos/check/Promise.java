@@ -14,6 +14,8 @@ public enum Promise {
     NO_BACKWARD_READ,
     /** A sealed reply never changes. */
     SEALED,
+    /** A backfilled event has exactly one adjustment for each window size, which never changes. */
+    ADJUSTMENTS,
     /** No window seals with the wrong rows of a candidate in a guarded ramp. */
     GUARD,
     /** Each bucket of an open window has one owner for good, whom its rows name. */

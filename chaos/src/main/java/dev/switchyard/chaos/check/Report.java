@@ -24,6 +24,7 @@ public record Report(
             long events,
             long lostAcks,
             long undecided,
+            long backfilled,
             long finalReads,
             long ownerReads,
             long commandsDone,
@@ -31,13 +32,13 @@ public record Report(
 
     public String describe() {
         return """
-                Checked %,d events (%,d whose ack was lost), %,d final reads, %,d reads of owners and %,d commands in %,d epochs.
+                Checked %,d events (%,d whose ack was lost), %,d backfilled ones, %,d final reads, %,d reads of owners and %,d commands in %,d epochs.
                 The longest wait for an ack was %,d ms, and the latest window was %,d ms late.
                 %s
                 %s""".formatted(
                         checked.events,
                         checked.lostAcks,
-                        checked.finalReads,
+                        checked.backfilled, checked.finalReads,
                         checked.ownerReads,
                         checked.commandsDone,
                         checked.epochs,

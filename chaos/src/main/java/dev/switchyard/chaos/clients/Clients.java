@@ -1,5 +1,6 @@
 package dev.switchyard.chaos.clients;
 
+import java.io.Closeable;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.SwitchyardClient;
@@ -48,6 +49,7 @@ public final class Clients implements AutoCloseable {
     private final List<Sender> senders = new ArrayList<>();
     private final List<Reader> readers = new ArrayList<>();
     private final Operator operator;
+    private final Backfiller backfiller;
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<Future<?>> tasks = new ArrayList<>();
     private final AtomicLong oldestPendingS = new AtomicLong();
@@ -74,7 +76,7 @@ public final class Clients implements AutoCloseable {
                 .toList();
         int batch = (int) Math.max(1, eventsPerS * Sender.PERIOD_MS / 2000);
         startSender(new ClientWay(client, history), random.split(), batch);
-        startSender(new HttpWay(endpoints, history), random.split(), batch);
+        startSender(new HttpWay(endpoints, "/v1/events", history), random.split(), batch);
         oldestPendingS.set(run.settings().nextBoundaryS(history.nowS()));
         for (int node = 0; node < nodes.size(); node++) {
             startReader(endpoints.urls().get(node), nodes.get(node), random.split());
@@ -82,9 +84,9 @@ public final class Clients implements AutoCloseable {
         feedPositions.forEach(
                 position -> repeat(FEED_PERIOD_MS, () -> anyOf(readers).feed(position)));
         operator = new Operator(nodes, history, random.split(), commands == Commands.ALL);
-        if (commands != Commands.NONE) {
-            repeat(Math.min(run.settings().smallestS(), 10) * 500, this::operate);
-        }
+        backfiller = new Backfiller(new HttpWay(endpoints, "/v1/events?backfill=true", history), run, history, random.split());
+        startBackfilling();
+        repeat(Math.min(run.settings().smallestS(), 10) * 500, () -> operate(commands));
     }
 
     private Entry.Start begin(Status status, long seed) {
@@ -102,6 +104,16 @@ public final class Clients implements AutoCloseable {
                 way, new Events(random, run.settings(), run.tenants(), "s" + senders.size(), remembersLong), history);
         senders.add(sender);
         repeat(Sender.PERIOD_MS, () -> sender.sendBatch(finishing ? 0 : batch));
+    }
+
+    private void startBackfilling() {
+        long firstPendingS = oldestPendingS.get();
+        repeat(Backfiller.PERIOD_MS, () -> {
+            long finalS = oldestPendingS.get();
+            backfiller.sendBatch(!finishing && finalS > firstPendingS, finalS);
+        });
+        AtomicLong position = new AtomicLong();
+        repeat(FEED_PERIOD_MS, () -> anyOf(readers).adjustments(position));
     }
 
     private void startReader(URI url, ClusterApi node, SplittableRandom random) {
@@ -122,10 +134,10 @@ public final class Clients implements AutoCloseable {
         }
     }
 
-    private void operate() {
+    private void operate(Commands commands) {
         if (finishing) {
             operator.finish();
-        } else {
+        } else if (commands != Commands.NONE) {
             operator.act();
         }
     }
@@ -145,6 +157,13 @@ public final class Clients implements AutoCloseable {
         return Math.max(operator.nextEpochS(), run.settings().nextBoundaryS(history.nowS()));
     }
 
+    /** Makes the job of the version with the most buckets misbehave for a while, and then patches it. */
+    public void runHostileJob(Duration duration) throws InterruptedException {
+        operator.sabotage();
+        Thread.sleep(duration.toMillis());
+        operator.finish();
+    }
+
     /**
      * Stops making events, and reads every window once it has sealed. Call it when the faults are over.
      *
@@ -162,6 +181,9 @@ public final class Clients implements AutoCloseable {
             sweep(Window.containing(sizeS, fromS), toS, deadlineS);
         }
         insist(deadlineS, reader -> reader.feed(feedPositions.get(0)));
+        insist(deadlineS, reader -> backfiller.isSettled() && reader.hasNoBacklog());
+        AtomicLong adjustment = new AtomicLong();
+        insist(deadlineS, reader -> reader.adjustments(adjustment));
         insist(deadlineS, Reader::status);
         readThroughEveryNode(Window.containing(settings.smallestS(), toS), deadlineS);
         closed = true;

@@ -1,5 +1,6 @@
 package dev.switchyard.chaos.clients;
 
+import java.util.stream.IntStream;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
@@ -17,10 +18,12 @@ public final class FaultyJob implements Job {
     static final String POISON_METER = "poison";
     static final String FAIL = "fail";
     static final String TENFOLD = "tenfold";
-    static final List<String> WAYS = List.of("throw", "hang", "memory", "exit");
+    static final List<String> WAYS = List.of("throw", "hang", "memory", "exit", "interrupt", "thread", "flood", "parallel", "surrogate");
 
     /** A setting that tells this job's versions from the stock job's. */
     static final String MARK = "breakable";
+
+    private static final int FLOOD_METERS = 10_000;
 
     private BigDecimal scale = BigDecimal.ONE;
     private String fail = "";
@@ -43,6 +46,14 @@ public final class FaultyJob implements Job {
                 case "hang" -> hang();
                 case "memory" -> hoard();
                 case "exit" -> Runtime.getRuntime().halt(1);
+                case "interrupt" -> Thread.currentThread().interrupt();
+                case "thread" -> {
+                    new Thread(() -> Integer.parseInt(POISON_METER)).start();
+                    hang();
+                }
+                case "flood" -> IntStream.range(0, FLOOD_METERS).forEach(i -> meters.add(event.id() + i, 1));
+                case "parallel" -> IntStream.range(0, FLOOD_METERS).parallel().forEach(i -> meters.add(event.id() + i, 1));
+                case "surrogate" -> meters.add("a\ud800", 1);
                 default -> throw new IllegalStateException("a poisoned event");
             }
         }

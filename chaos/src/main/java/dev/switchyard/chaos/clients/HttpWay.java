@@ -28,11 +28,13 @@ final class HttpWay implements Sender.Way {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
     private final Endpoints endpoints;
+    private final String path;
     private final History history;
     private final HttpClient http;
     private int node;
 
-    HttpWay(Endpoints endpoints, History history) {
+    HttpWay(Endpoints endpoints, String path, History history) {
+this.path = path;
         this.endpoints = endpoints;
         this.history = history;
         http = HttpClient.newBuilder()
@@ -49,7 +51,7 @@ final class HttpWay implements Sender.Way {
         URI url = endpoints.urls().get(node);
         byte[] body =
                 Json.encode(events.stream().map(HttpWay::cloudEvent).toList()).copy();
-        HttpRequest request = HttpRequest.newBuilder(url.resolve("/v1/events"))
+        HttpRequest request = HttpRequest.newBuilder(url.resolve(path))
                 .timeout(TIMEOUT)
                 .header("Authorization", "Bearer " + endpoints.token())
                 .header("Content-Type", "application/cloudevents-batch+json")

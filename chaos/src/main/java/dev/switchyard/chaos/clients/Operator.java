@@ -56,7 +56,7 @@ final class Operator {
         return nextEpochS;
     }
 
-    void act() {
+    synchronized void act() {
         try {
             node = random.nextInt(nodes.size());
             Status status = api().withTimeout(STATUS_TIMEOUT).get("/v1/status", Status.class);
@@ -128,8 +128,27 @@ final class Operator {
                 .forEach(version -> broken.add(version.name()));
     }
 
-    /** Call it in place of {@link #act} once the run is ending. */
-    void finish() {
+    /** Gives the version with the most buckets a job that computes the same, until it meets the poisoned meter. */
+    synchronized void sabotage() {
+        try {
+            String version = api().get("/v1/status", Status.class).versions().stream()
+                    .filter(each -> !each.name().startsWith(SUBTLE) && each.state() != Status.VersionState.RETIRED)
+                    .max(Comparator.comparingInt(Status.Version::buckets))
+                    .orElseThrow()
+                    .name();
+            broken.add(version);
+            order(new Command.Patch(version, uploadJar(), Map.of(FaultyJob.FAIL, anyWay(), FaultyJob.MARK, "yes"), null));
+        } catch (ApiException e) {
+            node = random.nextInt(nodes.size());
+        }
+    }
+
+    private String anyWay() {
+        return FaultyJob.WAYS.get(random.nextInt(FaultyJob.WAYS.size()));
+    }
+
+    /** Mends what is broken. Call it in place of {@link #act} once the run is ending. */
+    synchronized void finish() {
         try {
             noteBrokenCopies(api().withTimeout(STATUS_TIMEOUT).get("/v1/status", Status.class));
         } catch (ApiException e) {
@@ -175,7 +194,7 @@ final class Operator {
     private Command rebuild(Status.Version version) {
         if (breakJobs && version.build().settings().containsKey(FaultyJob.MARK)) {
             broken.add(version.name());
-            return patch(version.name(), FaultyJob.FAIL, FaultyJob.WAYS.get(random.nextInt(FaultyJob.WAYS.size())));
+            return patch(version.name(), FaultyJob.FAIL, anyWay());
         }
         BigDecimal scale = scaleOf(version).stripTrailingZeros();
         String respelled =

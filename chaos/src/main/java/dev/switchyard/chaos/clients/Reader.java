@@ -1,5 +1,6 @@
 package dev.switchyard.chaos.clients;
 
+import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.api.ApiException;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Reader {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int CHANGES_A_CALL = 100;
+    private static final int ADJUSTMENTS_A_CALL = 1000;
 
     private final int node;
     private final String address;
@@ -174,6 +176,21 @@ final class Reader {
             position.set(reply.next());
             return reply.changes().isEmpty();
         });
+    }
+
+    /** Reads the adjustments after a position and moves it on. Returns whether it had reached the end. */
+    boolean adjustments(AtomicLong position) {
+        return ask(beginUs -> {
+            Adjustments reply = api.adjustments(position.get(), null, ADJUSTMENTS_A_CALL, Duration.ZERO);
+            history.add(new Entry.AdjustmentsRead(history.since(beginUs), node, reply));
+            position.set(reply.next());
+            return reply.adjustments().isEmpty();
+        });
+    }
+
+    /** Whether every backfill so far is in the adjustments. */
+    boolean hasNoBacklog() {
+        return ask(beginUs -> api.logsBehindWithBackfills() == 0);
     }
 
     private static List<Long> words(List<Integer> buckets) {

@@ -32,5 +32,7 @@ public enum Fault {
     /** A sender makes 300,000 rows in one window. */
     HOSTILE_TENANT,
     /** Readers ask one node for such a window, and do not read the replies. */
-    STALLED_READERS
+    STALLED_READERS,
+    /** The version with the most buckets fails in one of many ways, and is then patched. */
+    HOSTILE_JOB
 }

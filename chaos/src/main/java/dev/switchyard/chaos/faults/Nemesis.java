@@ -1,5 +1,7 @@
 package dev.switchyard.chaos.faults;
 
+import java.io.Closeable;
+import dev.switchyard.chaos.clients.Clients;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.api.ApiException;
@@ -42,16 +44,16 @@ public final class Nemesis {
     private final BadUsers badUsers;
     private final ClusterApi api;
     private final History history;
-    private final LongSupplier nextEdgeS;
+    private final Clients clients;
     private final SplittableRandom random;
 
     public Nemesis(
-            Machines machines, Wires wires, Endpoints endpoints, History history, LongSupplier nextEdgeS, long seed) {
+            Machines machines, Wires wires, Endpoints endpoints, History history, Clients clients, long seed) {
         this.machines = machines;
         this.wires = wires;
         api = new ClusterApi(endpoints).withPatience(Duration.ZERO).withTimeout(Duration.ofSeconds(5));
         this.history = history;
-        this.nextEdgeS = nextEdgeS;
+        this.clients = clients;
         random = new SplittableRandom(seed);
         disks = new Disks(machines, random.split());
         badUsers = new BadUsers(endpoints, new SplittableRandom(seed));
@@ -68,7 +70,7 @@ public final class Nemesis {
             }
             Fault fault = order.get(done % kinds.size());
             String victim = victim();
-            long aimMs = nextEdgeS.getAsLong() * 1000 + random.nextLong(-300, 300) - history.nowUs() / 1000;
+            long aimMs = clients.nextEdgeS() * 1000 + random.nextLong(-300, 300) - history.nowUs() / 1000;
             Thread.sleep(Math.max(0, Math.min(MAX_AIM_MS, aimMs)));
             long beginUs = history.nowUs();
             String what = fault.name().toLowerCase(Locale.ROOT) + " on " + victim;
@@ -129,6 +131,7 @@ public final class Nemesis {
                     disks.setFull(node, false);
                 };
             case CLOCK_SKEW -> () -> skew(node, other);
+            case HOSTILE_JOB -> () -> clients.runHostileJob(STALL);
             case HOSTILE_TENANT -> badUsers::flood;
             case STALLED_READERS -> () -> badUsers.stall(node, badUsers.flood(), STALL);
         };

@@ -1,5 +1,6 @@
 package dev.switchyard.chaos.history;
 
+import dev.switchyard.client.api.Adjustments;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Entry.Start.class),
     @JsonSubTypes.Type(Entry.Scale.class),
     @JsonSubTypes.Type(Entry.Send.class),
+    @JsonSubTypes.Type(Entry.Backfill.class),
+    @JsonSubTypes.Type(Entry.AdjustmentsRead.class),
     @JsonSubTypes.Type(Entry.Read.class),
     @JsonSubTypes.Type(Entry.UsageRead.class),
     @JsonSubTypes.Type(Entry.OwnersRead.class),
@@ -93,6 +96,10 @@ public sealed interface Entry {
     record Send(Span span, String via, int httpStatus, List<Attempt> attempts) implements Entry {
         public static final String JAVA_CLIENT = "client";
     }
+
+    record Backfill(Span span, List<Attempt> attempts) implements Entry {}
+
+    record AdjustmentsRead(Span span, int node, Adjustments reply) implements Entry {}
 
     /** @param tenant null for all tenants */
     record Read(

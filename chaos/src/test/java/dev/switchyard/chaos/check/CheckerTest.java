@@ -1,5 +1,8 @@
 package dev.switchyard.chaos.check;
 
+import dev.switchyard.client.api.Adjustments;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -91,6 +94,35 @@ class CheckerTest {
         assertThat(Checker.check(record).broken()).doesNotContainKey(Promise.GUARD);
         doctor(read, copy -> row(copy).put("sum", row.sum().add(BigDecimal.TEN)));
         assertBroken(Promise.GUARD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"right, false", "lost, true", "twice, true", "wrong sum, true", "changed, true", "unasked, true"})
+    void aBackfillMustHaveExactlyOneRightAdjustmentForEachSize(String lie, boolean caught) {
+        Entry.Start start = (Entry.Start) record.get(0);
+        Entry.Span span = accepted().span();
+        Entry.Event event = new Entry.Event(new Entry.Identity(start.tenants().get(0), "b", "s", "1"), Instant.EPOCH, BigDecimal.TEN);
+        if (!lie.equals("unasked")) {
+            record.add(new Entry.Backfill(span, List.of(new Attempt(event, Verdict.ADJUSTED, 0, false))));
+        }
+        List<Adjustments.Adjustment> page = new ArrayList<>();
+        start.settings().windowsS().forEach(sizeS -> page.add(adjustment(sizeS, sizeS, event, 10, Instant.EPOCH)));
+        long smallS = start.settings().smallestS();
+        switch (lie) {
+            case "lost" -> page.remove(0);
+            case "twice" -> page.add(adjustment(0, smallS, event, 10, Instant.EPOCH));
+            case "wrong sum" -> page.set(0, adjustment(smallS, smallS, event, 100, Instant.EPOCH));
+            case "changed" -> page.add(adjustment(smallS, smallS, event, 10, Instant.MAX));
+            default -> {}
+        }
+        record.add(new Entry.AdjustmentsRead(span, 1, new Adjustments(page, 0)));
+
+        assertThat(Checker.check(record).broken()).isEqualTo(caught ? Map.of(Promise.ADJUSTMENTS, 1L) : Map.of());
+    }
+
+    private static Adjustments.Adjustment adjustment(long position, long sizeS, Entry.Event event, long sum, Instant at) {
+        return new Adjustments.Adjustment(position, sizeS + "s", event.time(), event.identity().tenant(), "b", 1,
+                BigDecimal.valueOf(sum), 0, "backfill", "v1", at, null, null, null, null);
     }
 
     @Test

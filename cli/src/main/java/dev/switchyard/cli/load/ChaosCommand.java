@@ -148,7 +148,7 @@ public final class ChaosCommand implements Subcommand {
                                 wires,
                                 own.nodes.endpoint(),
                                 history,
-                                clients::nextEdgeS,
+                                clients,
                                 seed)
                         .run(Objects.requireNonNullElse(faults, List.of(Fault.values())), duration, out::note);
                 finish(clients);

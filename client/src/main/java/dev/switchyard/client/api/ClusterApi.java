@@ -1,5 +1,6 @@
 package dev.switchyard.client.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -127,6 +128,11 @@ public final class ClusterApi {
     public Changes changes(long afterPosition, int limit, Duration wait) {
         String query = "?after=" + afterPosition + "&limit=" + limit + "&wait=" + wait.toMillis() + "ms";
         return read("/v1/changes" + query, wait, body -> Json.MAPPER.readValue(body, Changes.class));
+    }
+
+    /** How many logs hold backfilled events that are not adjustments yet, after waiting a moment for them. */
+    public int logsBehindWithBackfills() {
+        return get("/v1/adjustments/backlog", JsonNode.class).required("logs_behind").asInt();
     }
 
     /** Waits up to {@code wait} if there are no adjustments after the position. A null tenant means all. */
