@@ -3,6 +3,7 @@ package dev.switchyard.worker;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Computation;
+import dev.switchyard.core.worker.Spill;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class Runner implements Runnable {
     private static final int CREDIT_BYTES = Pipe.MAX_UNCREDITED_BYTES / 4;
     private static final int ERROR_CHARS = 1000;
+
+    /** For the rows of all runs together. A table that doubles needs three times its size for a moment. */
+    private static final long ROW_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
+    /** Rows that are spilled and then added to again are committed twice, so a run among many still gets this. */
+    private static final long LEAST_ROW_BYTES = ROW_BYTES / 3;
 
     private static final class Run {
         final Task task;
@@ -38,6 +46,7 @@ final class Runner implements Runnable {
 
     private final Bodies.Setup setup;
     private final JobLoader jobs;
+    private final AtomicInteger allRuns;
     private final Consumer<Message> out;
     private final BlockingQueue<List<Message>> queue = new LinkedBlockingQueue<>();
     private final Map<Long, Run> runs = new HashMap<>();
@@ -53,9 +62,11 @@ final class Runner implements Runnable {
     private int seenOffset;
     private int stillFor;
 
-    Runner(Bodies.Setup setup, JobLoader jobs, Consumer<Message> out) {
+    /** @param allRuns counts the runs of all the worker's threads */
+    Runner(Bodies.Setup setup, JobLoader jobs, AtomicInteger allRuns, Consumer<Message> out) {
         this.setup = setup;
         this.jobs = jobs;
+        this.allRuns = allRuns;
         this.out = out;
     }
 
@@ -84,7 +95,7 @@ final class Runner implements Runnable {
             case OPEN -> open(Bodies.Open.decode(message.body()));
             case ENTRY -> apply(message);
             case MARK -> out.accept(message);
-            case CLOSE -> runs.remove(message.attempt());
+            case CLOSE -> end(message.attempt());
             default -> {}
         }
     }
@@ -101,7 +112,18 @@ final class Runner implements Runnable {
         String build = setup.build().id();
         Computation computation = new Computation(
                 setup.settings(), task, open.from(), jobs.create(), build, Computation.CHUNK_BYTES, commits);
+        computation.spillTo(new Spill(() -> Math.max(LEAST_ROW_BYTES, ROW_BYTES / allRuns.get()), ScratchFile::new));
+        end(task.attempt());
         runs.put(task.attempt(), new Run(task, computation));
+        allRuns.incrementAndGet();
+    }
+
+    private void end(long attempt) {
+        Run run = runs.remove(attempt);
+        if (run != null) {
+            allRuns.decrementAndGet();
+            run.computation.close();
+        }
     }
 
     private void apply(Message entry) {
@@ -123,7 +145,7 @@ final class Runner implements Runnable {
                 throw e;
             }
             Thread.interrupted(); // The job may have left it set, and the other runs are not to blame.
-            runs.remove(entry.attempt());
+            end(entry.attempt());
         } finally {
             running = null;
         }

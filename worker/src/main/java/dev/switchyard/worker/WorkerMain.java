@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -103,8 +104,9 @@ public final class WorkerMain {
             send(new Message(Kind.LOAD_ERROR, 0, 0, Bytes.of(why.getBytes(UTF_8))));
             return;
         }
+        AtomicInteger allRuns = new AtomicInteger();
         for (int i = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()); i > 0; i--) {
-            Runner runner = new Runner(setup, jobs, this::send);
+            Runner runner = new Runner(setup, jobs, allRuns, this::send);
             runners.add(runner);
             new Thread(runner, "job-" + i).start();
         }

@@ -39,7 +39,10 @@ final class AdjustmentCheck {
                 .flatMap(backfill -> backfill.attempts().stream())
                 .collect(groupingBy(Attempt::event))
                 .forEach((event, attempts) -> checkEvent(
-                        event, attempts, Objects.requireNonNullElse(byMeter.remove(event.identity().meter()), List.of())));
+                        event,
+                        attempts,
+                        Objects.requireNonNullElse(
+                                byMeter.remove(event.identity().meter()), List.of())));
         findings.require(byMeter.isEmpty(), ADJUSTMENTS, "nobody backfilled these: %s", byMeter.values());
         return billed;
     }
@@ -49,7 +52,8 @@ final class AdjustmentCheck {
         for (AdjustmentsRead read : run.all(AdjustmentsRead.class)) {
             for (Adjustment adjustment : read.reply().adjustments()) {
                 Adjustment before = byPosition.putIfAbsent(adjustment.position(), adjustment);
-                findings.require(before == null || before.equals(adjustment), ADJUSTMENTS, "%s became %s", before, adjustment);
+                findings.require(
+                        before == null || before.equals(adjustment), ADJUSTMENTS, "%s became %s", before, adjustment);
             }
         }
         return byPosition;
@@ -77,7 +81,8 @@ final class AdjustmentCheck {
     }
 
     private boolean billOnce(List<Adjustment> adjustments, Event event) {
-        List<Long> sizesS = adjustments.stream().map(AdjustmentCheck::sizeS).sorted().toList();
+        List<Long> sizesS =
+                adjustments.stream().map(AdjustmentCheck::sizeS).sorted().toList();
         return sizesS.equals(run.settings.windowsS()) && adjustments.stream().allMatch(each -> bills(each, event));
     }
 

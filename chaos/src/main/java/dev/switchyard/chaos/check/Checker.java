@@ -35,7 +35,7 @@ public final class Checker {
                         .filter(fate -> fate.certain() && fate.earliestS() < fate.latestS())
                         .count(),
                 fates.stream().filter(fate -> !fate.certain()).count(),
-backfilled,
+                backfilled,
                 run.reads.stream().filter(Read::isFinal).count(),
                 run.all(OwnersRead.class).size(),
                 run.all(Entry.Order.class).stream()

@@ -38,7 +38,8 @@ public record Report(
                 %s""".formatted(
                         checked.events,
                         checked.lostAcks,
-                        checked.backfilled, checked.finalReads,
+                        checked.backfilled,
+                        checked.finalReads,
                         checked.ownerReads,
                         checked.commandsDone,
                         checked.epochs,

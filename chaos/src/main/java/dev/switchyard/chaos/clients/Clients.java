@@ -1,6 +1,5 @@
 package dev.switchyard.chaos.clients;
 
-import java.io.Closeable;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.SwitchyardClient;
@@ -84,7 +83,8 @@ public final class Clients implements AutoCloseable {
         feedPositions.forEach(
                 position -> repeat(FEED_PERIOD_MS, () -> anyOf(readers).feed(position)));
         operator = new Operator(nodes, history, random.split(), commands == Commands.ALL);
-        backfiller = new Backfiller(new HttpWay(endpoints, "/v1/events?backfill=true", history), run, history, random.split());
+        backfiller = new Backfiller(
+                new HttpWay(endpoints, "/v1/events?backfill=true", history), run, history, random.split());
         startBackfilling();
         repeat(Math.min(run.settings().smallestS(), 10) * 500, () -> operate(commands));
     }

@@ -1,6 +1,5 @@
 package dev.switchyard.chaos.clients;
 
-import java.util.stream.IntStream;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /**
  * Computes what the stock job does, unless the setting {@code fail} names a way to fail on one meter,
@@ -18,7 +18,8 @@ public final class FaultyJob implements Job {
     static final String POISON_METER = "poison";
     static final String FAIL = "fail";
     static final String TENFOLD = "tenfold";
-    static final List<String> WAYS = List.of("throw", "hang", "memory", "exit", "interrupt", "thread", "flood", "parallel", "surrogate");
+    static final List<String> WAYS =
+            List.of("throw", "hang", "memory", "exit", "interrupt", "thread", "flood", "parallel", "surrogate");
 
     /** A setting that tells this job's versions from the stock job's. */
     static final String MARK = "breakable";
@@ -52,7 +53,8 @@ public final class FaultyJob implements Job {
                     hang();
                 }
                 case "flood" -> IntStream.range(0, FLOOD_METERS).forEach(i -> meters.add(event.id() + i, 1));
-                case "parallel" -> IntStream.range(0, FLOOD_METERS).parallel().forEach(i -> meters.add(event.id() + i, 1));
+                case "parallel" ->
+                    IntStream.range(0, FLOOD_METERS).parallel().forEach(i -> meters.add(event.id() + i, 1));
                 case "surrogate" -> meters.add("a\ud800", 1);
                 default -> throw new IllegalStateException("a poisoned event");
             }

@@ -34,7 +34,7 @@ final class HttpWay implements Sender.Way {
     private int node;
 
     HttpWay(Endpoints endpoints, String path, History history) {
-this.path = path;
+        this.path = path;
         this.endpoints = endpoints;
         this.history = history;
         http = HttpClient.newBuilder()

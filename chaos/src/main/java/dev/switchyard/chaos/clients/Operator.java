@@ -137,7 +137,8 @@ final class Operator {
                     .orElseThrow()
                     .name();
             broken.add(version);
-            order(new Command.Patch(version, uploadJar(), Map.of(FaultyJob.FAIL, anyWay(), FaultyJob.MARK, "yes"), null));
+            order(new Command.Patch(
+                    version, uploadJar(), Map.of(FaultyJob.FAIL, anyWay(), FaultyJob.MARK, "yes"), null));
         } catch (ApiException e) {
             node = random.nextInt(nodes.size());
         }

@@ -1,8 +1,8 @@
 package dev.switchyard.chaos.clients;
 
-import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.History;
+import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.Changes;
 import dev.switchyard.client.api.ClusterApi;

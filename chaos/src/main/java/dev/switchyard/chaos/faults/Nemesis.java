@@ -1,6 +1,5 @@
 package dev.switchyard.chaos.faults;
 
-import java.io.Closeable;
 import dev.switchyard.chaos.clients.Clients;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.History;
@@ -23,7 +22,6 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Inflicts one fault after another, each at a ramp step or window boundary, and mostly on a node that leads. */
@@ -47,8 +45,7 @@ public final class Nemesis {
     private final Clients clients;
     private final SplittableRandom random;
 
-    public Nemesis(
-            Machines machines, Wires wires, Endpoints endpoints, History history, Clients clients, long seed) {
+    public Nemesis(Machines machines, Wires wires, Endpoints endpoints, History history, Clients clients, long seed) {
         this.machines = machines;
         this.wires = wires;
         api = new ClusterApi(endpoints).withPatience(Duration.ZERO).withTimeout(Duration.ofSeconds(5));

@@ -1,9 +1,9 @@
 package dev.switchyard.chaos.history;
 
-import dev.switchyard.client.api.Adjustments;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.client.api.Changes;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.Usage;

@@ -1,8 +1,5 @@
 package dev.switchyard.chaos.check;
 
-import dev.switchyard.client.api.Adjustments;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -17,6 +14,7 @@ import dev.switchyard.chaos.history.Entry.Span;
 import dev.switchyard.chaos.history.Entry.StatusRead;
 import dev.switchyard.chaos.history.Entry.UsageRead;
 import dev.switchyard.chaos.history.History;
+import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.client.api.Changes;
 import dev.switchyard.client.api.Changes.Change;
 import dev.switchyard.client.api.Row;
@@ -36,6 +34,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Doctors the record of a real run, one lie at a time. */
 class CheckerTest {
@@ -101,7 +101,8 @@ class CheckerTest {
     void aBackfillMustHaveExactlyOneRightAdjustmentForEachSize(String lie, boolean caught) {
         Entry.Start start = (Entry.Start) record.get(0);
         Entry.Span span = accepted().span();
-        Entry.Event event = new Entry.Event(new Entry.Identity(start.tenants().get(0), "b", "s", "1"), Instant.EPOCH, BigDecimal.TEN);
+        Entry.Event event = new Entry.Event(
+                new Entry.Identity(start.tenants().get(0), "b", "s", "1"), Instant.EPOCH, BigDecimal.TEN);
         if (!lie.equals("unasked")) {
             record.add(new Entry.Backfill(span, List.of(new Attempt(event, Verdict.ADJUSTED, 0, false))));
         }
@@ -120,9 +121,24 @@ class CheckerTest {
         assertThat(Checker.check(record).broken()).isEqualTo(caught ? Map.of(Promise.ADJUSTMENTS, 1L) : Map.of());
     }
 
-    private static Adjustments.Adjustment adjustment(long position, long sizeS, Entry.Event event, long sum, Instant at) {
-        return new Adjustments.Adjustment(position, sizeS + "s", event.time(), event.identity().tenant(), "b", 1,
-                BigDecimal.valueOf(sum), 0, "backfill", "v1", at, null, null, null, null);
+    private static Adjustments.Adjustment adjustment(
+            long position, long sizeS, Entry.Event event, long sum, Instant at) {
+        return new Adjustments.Adjustment(
+                position,
+                sizeS + "s",
+                event.time(),
+                event.identity().tenant(),
+                "b",
+                1,
+                BigDecimal.valueOf(sum),
+                0,
+                "backfill",
+                "v1",
+                at,
+                null,
+                null,
+                null,
+                null);
     }
 
     @Test

@@ -143,13 +143,7 @@ public final class ChaosCommand implements Subcommand {
             own.up(spec);
             try (History history = new History(file);
                     Clients clients = new Clients(own.nodes.endpoint(), history, seed, rate, commands)) {
-                new Nemesis(
-                                new LocalMachines(own.nodes),
-                                wires,
-                                own.nodes.endpoint(),
-                                history,
-                                clients,
-                                seed)
+                new Nemesis(new LocalMachines(own.nodes), wires, own.nodes.endpoint(), history, clients, seed)
                         .run(Objects.requireNonNullElse(faults, List.of(Fault.values())), duration, out::note);
                 finish(clients);
             }

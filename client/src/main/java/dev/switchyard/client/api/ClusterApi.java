@@ -1,10 +1,10 @@
 package dev.switchyard.client.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.protocol.Durations;
@@ -132,7 +132,9 @@ public final class ClusterApi {
 
     /** How many logs hold backfilled events that are not adjustments yet, after waiting a moment for them. */
     public int logsBehindWithBackfills() {
-        return get("/v1/adjustments/backlog", JsonNode.class).required("logs_behind").asInt();
+        return get("/v1/adjustments/backlog", JsonNode.class)
+                .required("logs_behind")
+                .asInt();
     }
 
     /** Waits up to {@code wait} if there are no adjustments after the position. A null tenant means all. */

@@ -89,6 +89,11 @@ public final class BlockWriter {
         return columns.bytes() + series.definedBytes() + sources.definedBytes();
     }
 
+    /** The text that every reader holds until the numbering starts again. */
+    public long dictionaryBytes() {
+        return series.textBytes() + sources.textBytes();
+    }
+
     /**
      * Ends the block. Its bytes are valid until the next event is added.
      *

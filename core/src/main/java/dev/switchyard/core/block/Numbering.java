@@ -86,6 +86,10 @@ final class Numbering {
         return defined.size();
     }
 
+    long textBytes() {
+        return textBytes;
+    }
+
     /** With room left for the most names that one block can add. */
     boolean isNearlyFull() {
         return size > EventBlock.NUMBER_MASK / 2 || textBytes > 32 << 20;

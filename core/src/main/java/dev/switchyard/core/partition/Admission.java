@@ -31,6 +31,7 @@ final class Admission {
     private final IdentityLookup identities;
     private final BlockWriter block;
     private final Map<Long, BlockWriter> parked = new TreeMap<>();
+    private final ParkingRoom room;
     private final ParkingShares parking;
     private final BackfillWriter backfill;
     private int parkedBytes;
@@ -52,6 +53,7 @@ final class Admission {
         this.key = key;
         this.identities = identities;
         partitioner = settings.partitioner().withLogs(logs);
+        this.room = room;
         parking = new ParkingShares(settings, room);
         block = new BlockWriter(key);
         run = new ScannedRun(key);
@@ -224,7 +226,9 @@ final class Admission {
                         trimS,
                         advance,
                         waiting,
-                        block.take(checkpoint),
+                        block.take(checkpoint
+                                || block.dictionaryBytes()
+                                        > room.dictionaryBytes().getAsLong()),
                         backfill.take(recordedThrough))
                 .encode();
     }

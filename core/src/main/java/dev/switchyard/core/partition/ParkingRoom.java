@@ -4,19 +4,25 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * The room that all of a node's partitions share for parked events. It decides who waits and how far back a worker
+ * The room that all of a node's partitions share for parked events and for names. It decides who waits and how far back a worker
  * starts to read, and never what a log means.
  *
  * @param limitBytes the most that may be parked, since each worker holds the events of its partitions until they are due
  * @param usedBytes how much is parked now
  * @param keptBytes how much of its parked events one replica may hold itself, to spare workers some replay
+ * @param dictionaryBytes how much text of names one replica may hold, before its log numbers them anew
  * @param onFull takes a tenant that has been made to wait
  */
-public record ParkingRoom(long limitBytes, LongSupplier usedBytes, LongSupplier keptBytes, Consumer<String> onFull) {
+public record ParkingRoom(
+        long limitBytes,
+        LongSupplier usedBytes,
+        LongSupplier keptBytes,
+        LongSupplier dictionaryBytes,
+        Consumer<String> onFull) {
     public static final ParkingRoom UNLIMITED = keeping(Long.MAX_VALUE);
 
     /** In which nobody waits. */
     public static ParkingRoom keeping(long keptBytes) {
-        return new ParkingRoom(Long.MAX_VALUE, () -> 0, () -> keptBytes, tenant -> {});
+        return new ParkingRoom(Long.MAX_VALUE, () -> 0, () -> keptBytes, () -> Long.MAX_VALUE, tenant -> {});
     }
 }

@@ -12,9 +12,11 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Computation implements LogReader.Listener {
     public static final int CHUNK_BYTES = 512 * 1024;
+
+    private static final int ROWS_BETWEEN_LOOKS = 1024;
 
     private final Settings settings;
     private final Task task;
@@ -39,6 +43,7 @@ public final class Computation implements LogReader.Listener {
     private final Selection chosen = new Selection(this::open);
     private final RowAllowance allowance = new RowAllowance();
     private @Nullable BlockReader current;
+    private @Nullable Spill spill;
 
     public Computation(
             Settings settings,
@@ -58,6 +63,15 @@ public final class Computation implements LogReader.Listener {
         this.chunkBytes = chunkBytes;
         this.out = out;
         reader = new LogReader(settings, from);
+    }
+
+    /** Without this, all rows stay in memory. With it, {@link #close} must be called. */
+    public void spillTo(Spill room) {
+        spill = room;
+    }
+
+    public void close() {
+        tallies().forEach(Tally::deleteFiles);
     }
 
     /** Takes the next entry after the checkpoint. */
@@ -97,7 +111,24 @@ public final class Computation implements LogReader.Listener {
             current = event;
             processChosen(event, view, meters);
             current = null;
+            if (spill != null && allowance.hasGrownBy(ROWS_BETWEEN_LOOKS)) {
+                keepWithin(spill);
+            }
         }
+    }
+
+    private void keepWithin(Spill room) {
+        long limitBytes = room.limitBytes().getAsLong();
+        while (tallies().mapToLong(Tally::memoryBytes).sum() > limitBytes) {
+            tallies()
+                    .max(Comparator.comparingLong(Tally::memoryBytes))
+                    .orElseThrow()
+                    .spill(room.files().get());
+        }
+    }
+
+    private Stream<Tally> tallies() {
+        return windows.values().stream().map(window -> window.tally);
     }
 
     @Override
@@ -149,6 +180,7 @@ public final class Computation implements LogReader.Listener {
             due.values().forEach(window -> window.tally.writeTo(commit, window.startS));
             commit.finish();
         }
+        due.values().forEach(window -> window.tally.deleteFiles());
         due.clear();
         if (flush) {
             allowance.reset();

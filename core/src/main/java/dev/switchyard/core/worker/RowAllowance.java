@@ -10,6 +10,7 @@ final class RowAllowance {
 
     private long events;
     private long rows;
+    private long rowsAtLastLook;
 
     void earn(int moreEvents) {
         events += moreEvents;
@@ -17,6 +18,13 @@ final class RowAllowance {
 
     void take(int newRows) {
         rows += newRows;
+    }
+
+    /** Whether this many rows were made since it last said so. */
+    boolean hasGrownBy(int newRows) {
+        boolean grown = rows - rowsAtLastLook >= newRows;
+        rowsAtLastLook = grown ? rows : rowsAtLastLook;
+        return grown;
     }
 
     /** Only an event that adds to more than its own share of rows can be to blame. */
@@ -31,5 +39,6 @@ final class RowAllowance {
     void reset() {
         events = 0;
         rows = 0;
+        rowsAtLastLook = 0;
     }
 }

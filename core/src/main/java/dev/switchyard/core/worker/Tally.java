@@ -4,10 +4,13 @@ import dev.switchyard.core.block.Names;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.spill.RowFiles;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,8 @@ final class Tally {
     private static final int MOST_WAITING_BYTES = 32 * 1024;
 
     private final RowAllowance allowance;
-    private final RowTable byName = new RowTable();
+    private final List<SpilledRows> spilled = new ArrayList<>();
+    private RowTable byName = new RowTable();
     /** Rows that have yet to be added to {@link #byName}. */
     private final Encoder waiting = new Encoder();
 
@@ -120,7 +124,23 @@ final class Tally {
         }
     }
 
+    long memoryBytes() {
+        return byName.size() == 0 ? 0 : byName.memoryBytes();
+    }
+
+    /** Between events only, since an event's rows are counted in the table. */
+    void spill(RowFiles.Draft file) {
+        spilled.add(SpilledRows.of(byName, file));
+        byName = new RowTable();
+    }
+
+    void deleteFiles() {
+        spilled.forEach(rows -> rows.file().delete());
+        spilled.clear();
+    }
+
     void writeTo(CommitWriter commit, long windowStartS) {
+        spilled.forEach(rows -> rows.writeTo(commit, windowStartS));
         Names from = names;
         for (int series = 0; from != null && 2 * series < cells.length; series++) {
             if (count(series) > 0) {

@@ -5,6 +5,7 @@ import static dev.switchyard.core.RandomEvents.NOW_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.RandomEvents;
+import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
@@ -35,6 +36,8 @@ class ParkingTest {
     private static final Settings SETTINGS = Settings.of(List.of(60L), 900, 300, 2, 1);
     private static final long LIMIT_BYTES = 16 << 20;
     private static final long KEPT_BYTES = 64 << 10;
+
+    private static final long DICTIONARY_BYTES = 50_000;
 
     /** Every event here is new. */
     private static final class NoIdentities implements IdentityStore {
@@ -74,7 +77,8 @@ class ParkingTest {
     }
 
     private final Set<String> madeToWait = new HashSet<>();
-    private final ParkingRoom room = new ParkingRoom(LIMIT_BYTES, this::parkedBytes, () -> KEPT_BYTES, madeToWait::add);
+    private final ParkingRoom room =
+            new ParkingRoom(LIMIT_BYTES, this::parkedBytes, () -> KEPT_BYTES, () -> DICTIONARY_BYTES, madeToWait::add);
     private final List<Bytes> log = new ArrayList<>();
     private final PartitionState state = stateFrom(Checkpoint.START);
     private final PartitionLeader leader = state.lead(0, (entry, onDoubt) -> log.add(entry), 0);
@@ -145,6 +149,26 @@ class ParkingTest {
 
         assertThat(state.parkedBytes()).isBetween(LIMIT_BYTES / 2, LIMIT_BYTES);
         assertThat(send("other", 10, 100, 70).codes()).containsOnly(Verdict.ACCEPTED.code());
+    }
+
+    @Test
+    void longNamesThatNeverRepeatAreNumberedAnewAndAllCount() {
+        for (int tenant = 0; tenant < 500; tenant++) {
+            send("t".repeat(1000) + tenant, 1, 10, 0);
+        }
+        IntStream.range(0, 20).forEach(second -> tick());
+
+        Dictionary names = Dictionary.empty();
+        for (Bytes entry : log) {
+            if (PartitionEntry.decode(entry) instanceof PartitionEntry.Batch batch) {
+                names = names.with(batch.events());
+                assertThat(names.series().size()).isLessThanOrEqualTo(51);
+            }
+        }
+        assertThat(countsAfter(0, Checkpoint.START).values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .isEqualTo(500);
     }
 
     @Test

@@ -42,6 +42,11 @@ final class JobRun {
         second(List.of());
     }
 
+    JobRun spillTo(Spill spill) {
+        computation.spillTo(spill);
+        return this;
+    }
+
     JobRun second(List<Sample> events) {
         EventBlock block = RandomEvents.block(writer, events, second % 8 == 7, new Fingerprints());
         Advance tick = second == 0

@@ -12,6 +12,11 @@ final class Parking {
     /** A replica holds up to five sets of them, and leaves the rest of its share for counting tenants. */
     private static final int SETS = 16;
 
+    /** For all replicas. Their arrays double as they grow, and so take up to twice this. */
+    private static final long DICTIONARY_BYTES = Runtime.getRuntime().maxMemory() / 20;
+
+    private static final long LEAST_DICTIONARY_BYTES = 2 << 20;
+
     private Parking() {}
 
     /** @param replicas a live view */
@@ -22,6 +27,7 @@ final class Parking {
                 LIMIT_BYTES,
                 () -> replicas.stream().mapToLong(PartitionMachine::parkedBytes).sum(),
                 () -> account.limitBytes() / SETS / Math.max(1, replicas.size()),
+                () -> Math.max(LEAST_DICTIONARY_BYTES, DICTIONARY_BYTES / Math.max(1, replicas.size())),
                 tenant -> account.reachedLimit(
                         LIMIT_BYTES,
                         "Tenant " + tenant + " has used its share, so its events for windows that have not opened get"
