@@ -43,7 +43,7 @@ public final class RowBench {
                 space.maintain();
             }));
             long seal = time(() -> table.rows().pages(BucketSet.ALL).forEach(pages::add));
-            long sort = time(() -> pages.forEach(page -> sorter.add(0, page.rows())));
+            long sort = time(() -> pages.forEach(page -> sorter.addUnique(0, page.rows())));
             long interleave = time(() -> sorter.pages().forEach(page -> {}));
             long[] all = {check, add - merging[0], merging[0], seal, sort, interleave};
             java.util.Arrays.setAll(best, i -> Math.min(best[i], all[i] / ROWS));
