@@ -72,6 +72,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (home != null) {
+            home.work();
+        }
         if (answering) {
             waiting.add(message);
             context.channel().config().setAutoRead(false);

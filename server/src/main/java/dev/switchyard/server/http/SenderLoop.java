@@ -16,13 +16,15 @@ import java.util.concurrent.locks.LockSupport;
  * while many requests are under way it takes its turns at a steady pace, and serves together all that came meanwhile.
  */
 final class SenderLoop {
-    private static final long PACE_NS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long PACE_NS = TimeUnit.MILLISECONDS.toNanos(4);
     /** Fewer senders may each be waiting for an answer before they go on, and would only be slowed. */
     private static final int PACED_FROM_REQUESTS = 16;
 
     final EventLoop loop;
     private int unanswered;
-    private volatile long busyNs;
+    private long busyNs;
+    private long turnBeganNs;
+    private boolean working;
 
     SenderLoop(ThreadFactory threads) {
         loop = new SingleThreadIoEventLoop(
@@ -34,40 +36,48 @@ final class SenderLoop {
         unanswered += change;
     }
 
-    /** How long it has worked in all, or waited for a core. */
-    long busyNs() {
-        return busyNs;
+    /** Call it on the loop when a socket has brought something. That ends the wait, and begins a turn. */
+    synchronized void work() {
+        if (!working) {
+            working = true;
+            turnBeganNs = System.nanoTime();
+        }
+    }
+
+    /** How long it has worked in all, or waited for a core. The present turn counts, since it may last for seconds. */
+    synchronized long busyNs() {
+        return busyNs + (working ? System.nanoTime() - turnBeganNs : 0);
+    }
+
+    /** Returns when the next turn is due. */
+    private synchronized long endTurn() {
+        busyNs = busyNs();
+        working = false;
+        return turnBeganNs + PACE_NS;
     }
 
     /** Netty runs the sockets and then the tasks, in turn. This stands between it and the sockets. */
     private final class Paced implements IoHandler {
         private final IoHandler sockets;
-        private long turnBeganNs;
-        private long tasksBeganNs = System.nanoTime();
-        private long socketsNs;
 
         Paced(IoHandler sockets) {
             this.sockets = sockets;
         }
 
         @Override
-        @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
         public int run(IoHandlerContext context) {
-            long nowNs = System.nanoTime();
-            busyNs += socketsNs + nowNs - tasksBeganNs;
+            long dueNs = endTurn();
             if (unanswered >= PACED_FROM_REQUESTS && context.canBlock()) {
-                LockSupport.parkNanos(Math.min(turnBeganNs + PACE_NS - nowNs, context.delayNanos(nowNs)));
+                long nowNs = System.nanoTime();
+                LockSupport.parkNanos(Math.min(dueNs - nowNs, context.delayNanos(nowNs)));
             }
-            socketsNs = 0;
-            int served = sockets.run(new Timed(context));
-            tasksBeganNs = System.nanoTime();
-            turnBeganNs = tasksBeganNs - socketsNs;
+            int served = sockets.run(context);
+            work();
             return served;
         }
 
         @Override
         public void initialize() {
-            tasksBeganNs = System.nanoTime();
             sockets.initialize();
         }
 
@@ -94,40 +104,6 @@ final class SenderLoop {
         @Override
         public boolean isCompatible(Class<? extends IoHandle> type) {
             return sockets.isCompatible(type);
-        }
-
-        /** Learns how long the sockets took, without the wait for them. */
-        private final class Timed implements IoHandlerContext {
-            private final IoHandlerContext context;
-
-            Timed(IoHandlerContext context) {
-                this.context = context;
-            }
-
-            @Override
-            public boolean canBlock() {
-                return context.canBlock();
-            }
-
-            @Override
-            public long delayNanos(long nowNs) {
-                return context.delayNanos(nowNs);
-            }
-
-            @Override
-            public long deadlineNanos() {
-                return context.deadlineNanos();
-            }
-
-            @Override
-            public boolean shouldReportActiveIoTime() {
-                return true;
-            }
-
-            @Override
-            public void reportActiveIoTime(long activeNs) {
-                socketsNs = activeNs;
-            }
         }
     }
 }
