@@ -144,8 +144,17 @@ final class LeaderBalancer {
 
     private int weight(GroupId group) {
         int nodes = roster.seats().size();
-        if (group.isPartition() || !large()) {
+        if (group.isPartition()) {
             return 1;
+        }
+        if (!large()) {
+            // With a log for each node, a node that led two would do far more than one that led these as well.
+            return roster.placement().keySet().stream()
+                                    .filter(GroupId::isPartition)
+                                    .count()
+                            > nodes
+                    ? 1
+                    : 0;
         }
         // Their work grows with the cluster: by 48 nodes each is a whole node's share.
         int share = roster.placement().size() / nodes + 1;

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * only after a barrier of its own is applied, and answers only once the batch is applied and valid.
  */
 public final class PartitionLeader {
-    private static final int FULL_BATCH_BYTES = 1024 * 1024;
+    private static final int FULL_BATCH_BYTES = 2 * 1024 * 1024;
+    /** The log's limit for an entry. A run is taken to fit in three times its length. */
+    private static final int MAX_BATCH_BYTES = 4 * 1024 * 1024;
+
     private static final int MAX_UNAPPLIED_BYTES = 6 * 1024 * 1024;
     private static final int MAX_UNAPPLIED_BATCHES = 64;
     private static final int SPARE_LISTS = 4;
@@ -100,6 +103,9 @@ public final class PartitionLeader {
         } else if (inFlightBytes > MAX_UNAPPLIED_BYTES || inFlight.size() >= MAX_UNAPPLIED_BATCHES) {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
+            if (admission.bytes() + 3L * run.length() > MAX_BATCH_BYTES) {
+                append(admission, null, nowMs);
+            }
             try {
                 Verdicts verdicts = admission.judge(run, timeS, realTimeMs, ifLate(backfills), finished, draft);
                 if (verdicts == null) {

@@ -18,6 +18,15 @@ class StrainTest {
     private static final Strain RESTING = new Strain(0.3, false, true);
 
     @Test
+    void withALogForEachNodeEachLeadsOneWhoeverLeadsControlAndTheLedger() {
+        Rig few = new Rig(Rig.members(3, 0), 3);
+        few.leaders.replaceAll((group, node) -> group.isPartition() ? "n1" : "n0");
+        few.run(300);
+        assertThat(IntStream.range(0, 3).mapToObj(log -> few.leaders.get(GroupId.partition(log))))
+                .containsExactlyInAnyOrder("n0", "n1", "n2");
+    }
+
+    @Test
     void aSlowNodeGivesLeadersAwayAFewAtATimeAndGetsThemBackOnlyOnceItHasRested() {
         Rig rig = settled(Rig.members(3, 0), IDLE);
         int share = led(rig, "n0");
