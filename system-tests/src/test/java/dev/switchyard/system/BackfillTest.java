@@ -1,5 +1,6 @@
 package dev.switchyard.system;
 
+import java.util.HashMap;
 import static dev.switchyard.system.Biller.event;
 import static dev.switchyard.system.Biller.start;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -211,5 +212,17 @@ class BackfillTest {
 
         assertThat(refused.exits(1).stderr()).contains("is kept only from");
         assertThat(biller.adjustments(null)).hasSize(before);
+    }
+
+    @Test
+    @Order(8)
+    void anUnsetTimeIsNotBilledToSomeOtherWindowAndItsCorrectionIs() {
+        Map<String, Object> unset = new HashMap<>(event("unset", Instant.parse("0001-01-01T00:00:00Z"), 4));
+        assertThatThrownBy(() -> CLUSTER.api().post("/v1/events?backfill=true", List.of(unset), JsonNode.class))
+                .isInstanceOfSatisfying(ApiException.class, refused -> assertThat(refused.status()).isEqualTo(422));
+
+        unset.put("time", LONG_AGO.toString());
+        assertThat(biller.backfill(List.of(unset))).containsExactly("adjusted");
+        assertThat(biller.awaitAdjustments("unset", 2)).containsExactly("2s 1 4 backfill v2", "10s 1 4 backfill v2");
     }
 }

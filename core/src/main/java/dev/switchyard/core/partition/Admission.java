@@ -148,10 +148,10 @@ final class Admission {
         return codes;
     }
 
-    /** One that may have counted has another code, and stays refused. */
+    /** One that may have counted has another code, and stays refused. So does one whose time, such as the year 1, fits no window. */
     private void rejudgeLate(byte[] codes, Verdict verdict) {
         for (int i = 0; i < codes.length; i++) {
-            if (codes[i] == Verdict.TOO_LATE.code()) {
+            if (codes[i] == Verdict.TOO_LATE.code() && !EventFormat.isClamped(run.timesNanos()[i])) {
                 codes[i] = verdict.code();
                 inTime[i] = verdict == Verdict.ADJUSTED;
             }
