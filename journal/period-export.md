@@ -26,3 +26,9 @@ table passes a share of the heap. One bucket cannot be halved, so one tenant's d
 Every sum of the second run was checked against the formula that made it, and the third gave the same file. The aim of a
 minute has not been shown: it needs a run on a quiet machine. A request for 10,000 rows took 20 to 29 ms, and there are
 11,904 of them, so the next step would be several windows in one request.
+
+## One tenant
+
+`usage` without `window` reads the same runs of windows into one sorter on the node, so a distinct value counts once across
+sizes. The total so far ends at the first pending window. An hour is pending for a moment while its earlier minutes are final,
+and ending at its start would make the total fall by an hour. So the node tries again with that hour's minutes.

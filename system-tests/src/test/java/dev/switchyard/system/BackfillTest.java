@@ -1,6 +1,5 @@
 package dev.switchyard.system;
 
-import java.util.HashMap;
 import static dev.switchyard.system.Biller.event;
 import static dev.switchyard.system.Biller.start;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -219,7 +219,9 @@ class BackfillTest {
     void anUnsetTimeIsNotBilledToSomeOtherWindowAndItsCorrectionIs() {
         Map<String, Object> unset = new HashMap<>(event("unset", Instant.parse("0001-01-01T00:00:00Z"), 4));
         assertThatThrownBy(() -> CLUSTER.api().post("/v1/events?backfill=true", List.of(unset), JsonNode.class))
-                .isInstanceOfSatisfying(ApiException.class, refused -> assertThat(refused.status()).isEqualTo(422));
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        refused -> assertThat(refused.status()).isEqualTo(422));
 
         unset.put("time", LONG_AGO.toString());
         assertThat(biller.backfill(List.of(unset))).containsExactly("adjusted");

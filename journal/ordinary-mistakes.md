@@ -1,0 +1,52 @@
+# Ordinary mistakes, tried again
+
+After the fixes for hostile jobs, many rows, fast clocks and wrong invoices, someone who had written none of them played
+sender, job author and operator. The clusters had three nodes of `-Xmx512m`, and ran several at a time on a shared machine,
+so the delays below are rough. A bystander tenant sent 50 events a second, and its 10 s windows were timed and added up.
+
+## What held
+
+| input | result |
+| --- | --- |
+| 14 million UUIDs in `type` in 70 s; the same in `subject` | All accepted. The bystander's windows were at most 0.2 s late. |
+| 30 stalled readers of that window, then a read of it (1.7 GB) | Exactly 14,020,000 rows. One bystander's window was 2.6 s late. |
+| 1,840 early events of 100 KB; 976,000 of 1 KB, 70 s ahead, for 170 s | Exact, and on time |
+| 15 misbehaving jobs as the owner, and 4 as shadows | Each worked or was stuck with its cause. All but one were exact after a patch. |
+| All clocks 10 years ahead, then a year back; two of three 2 hours ahead | A warning, and exact windows |
+| 116,000 events of random shapes, with a job that gave back what it saw | No difference, but that `value` is always a plain `BigDecimal` |
+| 88 odd bodies, amounts and tenants over HTTP, and 37 odd events from the Java client | Each was billed, refused by name, or `without_value`. |
+| Floods of new sources, new keys, invalid events (4.4 million) and late ones (3 million) | The bystander was at most 0.3 s late. |
+| A guarded candidate that is wrong on rare late events, or drops rare ones; one node or all killed just after | Every tenant's sealed total was exact, in both sizes. |
+| Backfill, restate, backfill and restate twice more, for all five aggregates | `usage` and `export` agreed with the arithmetic at each step. |
+| 31 days in Kolkata with events on both edges, all backfilled | `export` (16 s) and `usage` (23 ms a tenant) were right in all 150 rows. |
+
+## What broke
+
+| input | got | fix |
+| --- | --- | --- |
+| A job throws on a backfilled event, and the month is exported | Exit 0 and "All windows are sealed", without events that had been answered `adjusted` | `export` and `sink postgres --once` ask each log's leader for its backlog. |
+| A job adds 3 s after `process` returns, and gets a plain `patch` | Its events were billed as nothing. | Such a patch recomputes. |
+| A backfill with the time `0001-01-01`, which is an unset one in Go | `adjusted` into 1677. That used up the identity, so no correction could be billed. | It stays `too_late`. |
+| Eight meters by a URL of 1 KB, at 15,000 events/s | The stock job ran out of its 1 GiB again and again, so all windows stayed pending. | A worker spills rows to nameless files. |
+| Tenants and meters of 1 KB that never repeat | Two nodes ran out of heap within 15 s. | See below. |
+| Java 25 | Eight lines of warnings in each node's log | Two JVM options that Java 17 accepts too |
+
+**The backlog.** I first wanted to hold `adjusted` back until the ledger had the adjustment, which would also cover `usage`.
+But a resend's `duplicate` would have to wait too, and a source that always backfills would then stop behind a stuck job.
+So readers that make invoices ask instead. `usage` does not, since each read would then depend on every log's leader.
+
+**The spill.** Committing early would be simpler, but the log alone must decide what a commit covers. A patched build
+makes other rows, would commit at other ticks, and so would count events twice or never.
+
+**The long names** took three tries. The first heap dumps showed each log's dictionary of names at up to 40 MB. Its limit
+was 32 MiB of text whatever the heap, so it now shrinks with the heap. The nodes died all the same, and with only about 250 MB live. A heap
+of 512 MiB has regions of 1 MiB, and G1 gives whole regions to any array of over half of one. Most of the live arrays were
+blocks of 0.5 to 0.9 MB. With regions of 4 MiB the nodes took 2.6 million such events in a minute, and stayed up. I did not try
+the larger regions without the smaller dictionary.
+
+## What remains
+
+- No tenant is refused for its rows. One that makes them faster than the ledger can sort them delays all windows: by
+  over 35 s for 5 GB of names in a minute, and by over 90 s for 8 GB of dimensions. Acks go on.
+- A job's late addition can still be lost if its window seals first, or if its worker restarts before the patch and the job does not do it again.
+- In PostgreSQL, `adjusted_totals.value` is null where a backfill merges into a `latest` or `distinct` row. `export` and `usage` have it.
