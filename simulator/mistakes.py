@@ -17,7 +17,7 @@ ROOT = Path(__file__).resolve().parent.parent
 # An edit is (class, old text, new text). Spacing in the old text does not matter.
 NOTE_FIRST_COMMITS = [
     ("LaneCursors", "private long busyUntilS;", "private long busyUntilS; private long begun;"),
-    ("LaneCursors", "staged.remove(chunk.partition());", "staged.remove(chunk.partition()); begun |= 1 << chunk.partition(); lowestS = -1;"),
+    ("LaneCursors", "if (chunk.last()) {", "if (chunk.last()) { begun |= 1 << chunk.partition(); lowestS = -1;"),
     ("LaneCursors", "out.putVarint(busyUntilS);", "out.putVarint(busyUntilS).putVarint(begun);"),
     ("LaneCursors", "lane.busyUntilS = in.getVarint();", "lane.busyUntilS = in.getVarint(); lane.begun = in.getVarint();"),
 ]
@@ -46,9 +46,9 @@ MISTAKES = {
         ("LogReader", "timeS = tickS;", "timeS = tickS; release(tickS, listener);"),
     ],
     "a new version's cursor starts at its first commit": NOTE_FIRST_COMMITS + [
-        ("LaneCursors", "return chunk.fromS() == cursorsS[chunk.partition()];",
-         "long cursorS = cursorsS[chunk.partition()];"
-         " return chunk.fromS() == cursorS || ((begun >> chunk.partition() & 1) == 0 && chunk.fromS() > cursorS);"),
+        ("LaneCursors", "chunk.fromS() == cursorsS[chunk.partition()];",
+         "(chunk.fromS() == cursorsS[chunk.partition()]"
+         " || ((begun >> chunk.partition() & 1) == 0 && chunk.fromS() > cursorsS[chunk.partition()]));"),
     ],
     "`as_of` leaves out cursors that have had no commit": NOTE_FIRST_COMMITS + [
         ("LaneCursors", "Arrays.stream(cursorsS).min()",
@@ -109,11 +109,23 @@ MISTAKES = {
         ("Client", "reads -> reads.owners(window).isPresent()", "reads -> true"),
     ],
     "a repeated commit is applied again": [
-        ("LaneCursors", "return chunk.fromS() == cursorsS[chunk.partition()];",
-         "return chunk.fromS() == cursorsS[chunk.partition()] || chunk.toS() == cursorsS[chunk.partition()];"),
+        ("LaneCursors", "chunk.fromS() == cursorsS[chunk.partition()];",
+         "(chunk.fromS() == cursorsS[chunk.partition()] || chunk.toS() == cursorsS[chunk.partition()]);"),
     ],
     "chunks of two workers' commits are mixed": [
-        ("LaneCursors", "chunks.get(0).attempt() != chunk.attempt() ||", ""),
+        ("StagedCommit", "chunk.attempt() == attempt", "true"),
+    ],
+    "a feed that has fallen behind skips to the newest entry": [
+        ("Feed", "fedIndex != previousIndex ||", "reading ||"),
+    ],
+    "a feed keeps an entry with a tick to itself": [
+        ("Feed", "timeS != fedS ||", ""),
+    ],
+    "a feed never gets its credit back": [
+        ("Feed", "uncreditedBytes -= bytes;", ""),
+    ],
+    "a feed goes on after the ledger has turned its commit down": [
+        ("LaneFeeder", "chunk.last() && chunk.toS() > cursorS", "false"),
     ],
     "a deposed leader's batch passes for the new leader's": [
         ("LogReader", "batch.barrier() != barrier ||", ""),

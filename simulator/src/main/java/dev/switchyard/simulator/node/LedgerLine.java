@@ -13,12 +13,12 @@ import java.util.function.Consumer;
 
 /** Hosts a node's {@link CommitLine} to one group of the ledger. */
 final class LedgerLine implements CommitLine.Host {
-    /** Small enough to hold feeds back while the ledger is away. */
-    private static final long MAX_QUEUED_BYTES = 200_000;
-
     private final Node node;
     private final World world;
     private final GroupId group;
+    /** Often small enough to hold feeds back. */
+    private final long maxQueuedBytes;
+
     private long queuedBytes;
     private CommitLine line = new CommitLine(this);
 
@@ -26,6 +26,7 @@ final class LedgerLine implements CommitLine.Host {
         this.node = node;
         this.group = group;
         world = node.machine.world;
+        maxQueuedBytes = world.oneOf(List.of(2_000, 200_000));
         node.machine.onStart(emptyDisk -> {
             queuedBytes = 0;
             line = new CommitLine(this);
@@ -45,7 +46,7 @@ final class LedgerLine implements CommitLine.Host {
     }
 
     boolean hasRoom() {
-        return queuedBytes < MAX_QUEUED_BYTES;
+        return queuedBytes < maxQueuedBytes;
     }
 
     @Override
