@@ -2,6 +2,7 @@ package dev.switchyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Retention;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.world.World;
@@ -27,6 +28,11 @@ class SimulatorTest {
         World world = new World(new SplittableRandom(1), Simulation.START_MS, line -> {});
         Settings settings = new Settings(List.of(2L, 6L), 6, 4, 1, 400, 4, 5);
         Simulation simulation = new Simulation(world, settings, new Retention(0, Map.of()), 1000);
+        // Faults can keep the operator from ever starting a ramp, so one is under way before they begin.
+        simulation.client.command(
+                new Command.Deploy("early", null, Map.of("scale", "7")),
+                deployed -> simulation.client.command(Command.RampSet.of("early", 50, Command.By.BUCKETS), set -> {}));
+        world.runFor(5_000);
         simulation.run(25_000);
         assertThat(simulation.referee.events.count()).isGreaterThan(1000);
         assertThat(simulation.referee.decisions.state().timeline().routing().newestNumber())
