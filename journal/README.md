@@ -17,6 +17,7 @@ written before any code.
 | | [Acks first](acks-first.md) | Why does a saturated node fall so far behind, and who gets its core? |
 | | [Last seconds](last-seconds.md) | What made a patch, a power cut and the worst failovers slow? |
 | | [Headroom](headroom.md) | Why did a cluster with idle cores fall behind, and who should win an election? |
+| | [The log's cost](log-cost.md) | What does an entry cost with a few logs, and which old mechanisms still gain? |
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
 | | [Hour ownership](hour-ownership.md) | One rule for every size, or hours as sums of minutes? |
