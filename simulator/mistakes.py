@@ -21,6 +21,8 @@ NOTE_FIRST_COMMITS = [
     ("LaneCursors", "out.putVarint(busyUntilS);", "out.putVarint(busyUntilS).putVarint(begun);"),
     ("LaneCursors", "lane.busyUntilS = in.getVarint();", "lane.busyUntilS = in.getVarint(); lane.begun = in.getVarint();"),
 ]
+RELEASE_PARKED = "parked.release(tickS, run -> listener.events(BlockReader.alone(run.events()), true));"
+REVEAL = "each.reveal(seals ? Long.MAX_VALUE : committedS)"
 STEP_IS_CURRENT = "step.revision() == config.revision()"
 
 MISTAKES = {
@@ -42,8 +44,8 @@ MISTAKES = {
          " from.served(), from.routing(), java.util.List.of()))"),
     ],
     "parked events are released after their tick": [
-        ("LogReader", "release(tickS, listener);", ""),
-        ("LogReader", "timeS = tickS;", "timeS = tickS; release(tickS, listener);"),
+        ("LogReader", RELEASE_PARKED, ""),
+        ("LogReader", "timeS = tickS;", "timeS = tickS; " + RELEASE_PARKED),
     ],
     "a new version's cursor starts at its first commit": NOTE_FIRST_COMMITS + [
         ("LaneCursors", "chunk.fromS() == cursorsS[chunk.partition()];",
@@ -75,7 +77,7 @@ MISTAKES = {
         ("LogReader", "advance.afterS() != timeS", "false"),
     ],
     "ticks are applied out of order, in the ledger": [
-        ("LedgerState", ".filter(tickS -> tickS > timeS())", ""),
+        ("LedgerState", "if (tickS > timeS())", "if (true)"),
     ],
     "a ramp step lands after `pause`": [
         ("ControlState", STEP_IS_CURRENT,
@@ -134,19 +136,19 @@ MISTAKES = {
         ("Timeline", "settings.nextBoundaryS(timeS())", "settings.nextBoundaryS(timeS() - 1)"),
     ],
     "amendments past `as_of` are shown": [
-        ("WindowBook", "each.reveal(lastTickShown(each.window, committedS))", "each.reveal(Long.MAX_VALUE)"),
+        ("WindowBook", REVEAL, "each.reveal(Long.MAX_VALUE)"),
     ],
     "a shard answers though it is past the root's `as_of`": [
-        ("WindowBook", "|| progress.committedS(window) > throughS", ""),
+        ("WindowBook", "|| (held != null && held.isPast(throughS))", ""),
     ],
     "a shard answers though it has not reached the root's `as_of`": [
-        ("WindowBook", "!reached ||", ""),
+        ("WindowBook", "|| !progress.hasRowsHere(window, throughS)", ""),
     ],
     "a shard shows amendments without waiting for the root": [
         ("ShardDesk", "everywhere.tickS()", "progress.timeS()"),
     ],
     "a shard seals a window without the amendment that an outage put off": [
-        ("WindowBook", "each.reveal(lastTickShown(each.window, committedS))", "each.reveal(committedS)"),
+        ("WindowBook", REVEAL, "each.reveal(committedS)"),
     ],
     "the root takes a repeated report's marks again": [
         ("RootDesk", ".filter(mark -> mark.tickS() > knownS)", ""),
