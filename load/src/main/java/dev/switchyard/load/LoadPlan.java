@@ -4,15 +4,15 @@ import dev.switchyard.load.generate.Pacer;
 import dev.switchyard.load.generate.Shape;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** How a load is sent and checked. By default: the standard shape, flat out, through the Java client. */
 public final class LoadPlan {
     private static final int MAX_BATCH = 10_000;
 
     final Shape shape;
-    final Map<String, BigDecimal> scales = new HashMap<>();
+    final Map<String, BigDecimal> scales = new ConcurrentHashMap<>();
     Via via = Via.CLIENT;
     double eventsPerS;
     double burst = 1;
@@ -89,7 +89,7 @@ public final class LoadPlan {
         return this;
     }
 
-    /** Tells the verifier that a job version multiplies values, as the stock job does with {@code scale}. */
+    /** Tells the verifier that a job version multiplies values, as the stock job does with {@code scale}. Also during a load. */
     public LoadPlan scale(String version, BigDecimal factor) {
         Shape.require(factor.signum() != 0, "a scale cannot be 0");
         scales.put(version, factor);

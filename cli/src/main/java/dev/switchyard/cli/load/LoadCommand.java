@@ -5,6 +5,8 @@ import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
+import dev.switchyard.client.api.ApiException;
+import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.load.Figures;
 import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
@@ -26,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +55,7 @@ public final class LoadCommand implements Subcommand {
     @Option(
             names = "--scale",
             paramLabel = "VERSION=N",
-            description = "What a version multiplies values by, if it is deployed after the start.")
+            description = "What a version multiplies values by. Default: its setting `scale`.")
     private Map<String, BigDecimal> scales = new HashMap<>();
 
     @Option(names = "--prefix", paramLabel = "NAME", description = "Of the tenants' names. Default: a random one.")
@@ -80,10 +83,11 @@ public final class LoadCommand implements Subcommand {
         String name = Objects.requireNonNullElse(
                 prefix, "t" + Long.toString(ThreadLocalRandom.current().nextLong(2_176_782_336L), 36));
         LoadPlan plan = options.plan(shape -> plan(shape.prefix(name)));
-        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+        ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
         try (Load load = Load.start(cluster.endpoint(), plan)) {
             Stopwatch whole = load.startStopwatch();
             showProgress(timer, load);
+            followDeploys(timer, plan);
             Thread.sleep(duration.toMillis());
             Figures figures = whole.stop();
             LoadReport report = finish(load);
@@ -103,16 +107,36 @@ public final class LoadCommand implements Subcommand {
         Shape.require(!every.isZero() && !duration.isZero(), "--for and --every cannot be 0");
         String[] numbers = part.split("/", -1);
         LoadPlan plan = new LoadPlan(shape.part(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1])));
-        for (JsonNode version : cluster.api().get("/v1/status", JsonNode.class).path("versions")) {
-            JsonNode scale = version.path("build").path("settings").path("scale");
-            if (scale.isTextual()) {
-                plan.scale(
-                        version.path("name").asText(),
-                        new BigDecimal(scale.asText().strip()));
+        scales.forEach(plan::scale);
+        learnScales(cluster.api(), plan);
+        return plan;
+    }
+
+    /** The first scale that a version is seen with holds, so that a patch which changes its sums shows. */
+    private void learnScales(ClusterApi api, LoadPlan plan) {
+        for (JsonNode version : api.get("/v1/status", JsonNode.class).path("versions")) {
+            String name = version.path("name").asText();
+            BigDecimal scale = new BigDecimal(version.path("build")
+                    .path("settings")
+                    .path("scale")
+                    .asText("1")
+                    .strip());
+            if (scales.putIfAbsent(name, scale) == null) {
+                plan.scale(name, scale);
             }
         }
-        scales.forEach(plan::scale);
-        return plan;
+    }
+
+    private void followDeploys(ScheduledExecutorService timer, LoadPlan plan) {
+        ClusterApi api = cluster.api();
+        Runnable look = () -> {
+            try {
+                learnScales(api, plan);
+            } catch (ApiException e) {
+                // A cluster that cannot answer deploys nothing meanwhile.
+            }
+        };
+        ScheduledFuture<?> unused = timer.scheduleWithFixedDelay(look, 1, 1, TimeUnit.SECONDS);
     }
 
     private void showProgress(ScheduledExecutorService timer, Load load) {

@@ -8,10 +8,6 @@ import java.util.Map;
 /**
  * All that the verifier assumes.
  *
- * @param scales by what each job version multiplies values; 1 for a version that is absent
+ * @param scales by what each job version multiplies values; 1 for a version that is absent. It grows as versions are deployed.
  */
-public record Rules(Settings settings, Population population, Map<String, BigDecimal> scales) {
-    public Rules {
-        scales = Map.copyOf(scales);
-    }
-}
+public record Rules(Settings settings, Population population, Map<String, BigDecimal> scales) {}
