@@ -47,6 +47,8 @@ It also found, in 1 of 3,000 seeds, that a leader may lead before it has applied
 cluster for a new one, and believed a clock that was a year ahead. I first blamed the fault generator and changed that, which
 only moved the failure to another seed. A leader now sees a barrier of its own applied before it makes a first tick.
 
+Of 200 seeds, 73 catch a planted build that follows clocks which agree, and 4 one that crosses any gap after all machines have restarted.
+
 Left out: an allowance for drift while a node is down. At 500 ppm it would let a 90 s jump pass after two days.
 
 **Backups from after a jump.** The old cluster's era is cut at the new one's founding. A window that the jump sealed too soon
