@@ -54,8 +54,10 @@ final class Bootstrap {
     }
 
     private static String explain(List<String> addresses, Map<String, RpcException> failures) {
-        if (failures.values().stream().anyMatch(Bootstrap::isDenied)) {
-            return "the cluster refused the token: it is unknown or revoked, or may not ingest";
+        for (RpcException failure : failures.values()) {
+            if (isDenied(failure)) {
+                return "the cluster refused the token or this client's release: " + failure.getMessage();
+            }
         }
         return addresses.stream()
                 .map(address -> failures.containsKey(address)

@@ -30,7 +30,7 @@ record Setback(Kind kind, String message) {
     static Setback of(RpcException failure) {
         return switch (failure.kind()) {
             case UNREACHABLE, NOT_LEADER -> NO_LEADER;
-            case DENIED -> new Setback(Kind.DENIED, "the token was refused: " + failure.getMessage());
+            case DENIED -> new Setback(Kind.DENIED, "a node refused the sender: " + failure.getMessage());
             case NO_REPLY, FAILED -> new Setback(Kind.IN_DOUBT, UNCONFIRMED.message + ": " + failure.getMessage());
         };
     }

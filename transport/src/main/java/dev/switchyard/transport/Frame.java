@@ -17,8 +17,8 @@ record Frame(int tag, int id, @Nullable Bytes body) {
     static final int HEADER_BYTES = 9;
     static final int MAX_BODY_BYTES = 256 * 1024 * 1024;
     static final int MAX_HELLO_BYTES = 1024;
-    /** "SWY" and the version. */
-    static final int WIRE_VERSION = 0x53575901;
+    /** "SWY" and the version. Raise it with any change to any message, so that releases which would misread each other never talk. */
+    static final int WIRE_VERSION = 0x53575902;
 
     static final int HELLO = 0;
     static final int REPLY = 1;

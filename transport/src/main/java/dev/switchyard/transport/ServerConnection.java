@@ -1,5 +1,6 @@
 package dev.switchyard.transport;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
@@ -24,6 +25,11 @@ final class ServerConnection extends FrameReader {
     private static final int MAX_OPEN_CALLS = 65_536;
     /** Needs no room, so that large requests cannot crowd out heartbeats and questions. */
     private static final int SMALL_BYTES = 16 * 1024;
+
+    private static final String OTHER_RELEASE =
+            "the caller and this node are of different releases; all nodes and Java client jars must be of one";
+    /** A refused caller tries again many times a second. */
+    private static final AtomicLong WARNED_MINUTE = new AtomicLong(Long.MIN_VALUE);
 
     private final Map<Integer, RpcHandler> handlers;
     private final Predicate<String> tokens;
@@ -108,13 +114,24 @@ final class ServerConnection extends FrameReader {
     }
 
     private void greet(ChannelHandlerContext context, int version, String offered) {
-        if (version == Frame.WIRE_VERSION && tokens.test(offered)) {
+        if (version != Frame.WIRE_VERSION) {
+            refuseRelease(context, version);
+        } else if (tokens.test(offered)) {
             token = offered;
             context.writeAndFlush(Frame.encode(context.alloc(), Frame.HELLO, Frame.WIRE_VERSION));
         } else {
-            String why = version == Frame.WIRE_VERSION ? "the token was refused" : "the wire version is not supported";
-            fail(context, version, Kind.DENIED, why).addListener(ChannelFutureListener.CLOSE);
+            fail(context, version, Kind.DENIED, "the token is unknown or revoked, or may not use this port")
+                    .addListener(ChannelFutureListener.CLOSE);
         }
+    }
+
+    /** Not as {@link Kind#DENIED}, for which a client of release 0.2 blames its token and drops the message. */
+    private void refuseRelease(ChannelHandlerContext context, int version) {
+        long minute = TimeUnit.NANOSECONDS.toMinutes(System.nanoTime());
+        if (WARNED_MINUTE.getAndSet(minute) != minute) {
+            LOG.warn("Refused {}: {}", context.channel().remoteAddress(), OTHER_RELEASE);
+        }
+        fail(context, version, Kind.FAILED, OTHER_RELEASE).addListener(ChannelFutureListener.CLOSE);
     }
 
     private void serve(ChannelHandlerContext context, int id, RpcHandler handler, Bytes body) {

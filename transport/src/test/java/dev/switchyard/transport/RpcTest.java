@@ -125,6 +125,18 @@ class RpcTest {
     }
 
     @Test
+    void theReleaseBeforeIsRefusedAndToldWhy() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            ByteBuffer hello = ByteBuffer.allocate(Frame.HEADER_BYTES + 6);
+            hello.putInt(6).put((byte) Frame.HELLO).putInt(0x53575901).put("secret".getBytes(UTF_8));
+            socket.getOutputStream().write(hello.array());
+            byte[] reply = socket.getInputStream().readAllBytes();
+            assertThat(reply[Integer.BYTES]).isEqualTo((byte) Frame.FAILURE);
+            assertThat(new String(reply, UTF_8)).contains("different releases");
+        }
+    }
+
+    @Test
     void oversizedRequestFailsAlone() {
         var oversized = call(ECHO, Bytes.of(new byte[LIMIT_BYTES + 1]));
         var next = call(ECHO, Bytes.of(new byte[7]));

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param wallMs its wall clock
  * @param configRevision that of its copy
  * @param diskLow whether its partitions refuse events for lack of room
- * @param memory for identities; null from a release that has no limit
- * @param strain null from a release that does not measure it
+ * @param memory for identities
+ * @param strain null where nothing measures it
  * @param warmingUp whether it is still compiling the code that a partition's leader runs
  * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
  * @param witnessedMs the time by its {@link TimeWitness}; null if that cannot tell
@@ -27,7 +27,7 @@ public record Heartbeat(
         List<ReplicaStatus> replicas,
         List<WorkerReport> workers,
         boolean diskLow,
-        @Nullable Memory memory,
+        Memory memory,
         Remembered remembered,
         @Nullable Strain strain,
         boolean warmingUp,
