@@ -57,7 +57,8 @@ final class Relay implements PartitionIngress {
         if (IntStream.range(1, result.size()).anyMatch(event -> result.loggedAtS(event) != result.loggedAtS(0))) {
             return Verdicts.of(Verdicts.Outcome.IN_DOUBT);
         }
-        if (result.verdict(0) == Verdict.UNKNOWN && !result.wasInDoubt(0)) {
+        if (IntStream.range(0, result.size())
+                .allMatch(event -> result.verdict(event) == Verdict.UNKNOWN && !result.wasInDoubt(event))) {
             return Verdicts.of(result.overloaded() ? Verdicts.Outcome.OVERLOADED : Verdicts.Outcome.NOT_LEADER);
         }
         byte[] codes = new byte[result.size()];
