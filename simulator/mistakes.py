@@ -215,8 +215,7 @@ MISTAKES = {
         ("PartitionState", "BlockReader.alone(batch.backfill().events()).fingerprintAll(key, scratch);", ""),
     ],
     "an event that may have counted is backfilled": [
-        ("Admission", "if (codes[i] == Verdict.TOO_LATE.code()) { codes[i] = verdict.code();",
-         "if (Verdict.of(codes[i]) == Verdict.TOO_LATE) { codes[i] = verdict.code();"),
+        ("Admission", "codes[i] == Verdict.TOO_LATE.code()", "Verdict.of(codes[i]) == Verdict.TOO_LATE"),
     ],
     "a backfill goes to today's owner": [
         ("BackfillStep", "deployed.contains(owned.owner) ? owned.owner : baseOf(all, deployed)", "baseOf(all, deployed)"),

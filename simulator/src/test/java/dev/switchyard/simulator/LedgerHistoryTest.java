@@ -7,9 +7,11 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.ledger.RowSpace;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.core.spill.HeapFiles;
+import dev.switchyard.core.spill.RowFiles;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
@@ -19,8 +21,10 @@ import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.node.MemorySealedStore;
 import dev.switchyard.simulator.world.ModelLog;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -50,9 +54,19 @@ class LedgerHistoryTest {
             restarted.apply(entry);
             assertThat(restarted.reads().cursors(0)).isEqualTo(ledger.reads().cursors(0));
             assertThat(restarted.reads().position()).isEqualTo(ledger.reads().position());
+            assertThat(tableCount(ledger))
+                    .as("a restart drops a table that was leaked")
+                    .isEqualTo(tableCount(restarted));
         }
         assertThat(everyWindow(restarted.reads())).isNotEmpty().isEqualTo(everyWindow(ledger.reads()));
         assertThat(replicated(restarted)).isEqualTo(replicated(ledger));
+    }
+
+    /** A snapshot's first frame. */
+    private static byte[] tableCount(LedgerState state) {
+        List<Bytes> frames = new ArrayList<>();
+        state.write(frames::add);
+        return frames.get(0).copy();
     }
 
     /** How much heap its rows take is each replica's own affair. */
@@ -63,7 +77,7 @@ class LedgerHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 4}) // 3 is sharded, so its root holds no rows.
+    @ValueSource(longs = {1, 2, 3, 4})
     void aLedgerWithNoMemoryGivesTheSameAnswersFromFilesThroughRestarts(long seed) {
         List<Bytes> log = logOf(seed);
         MemorySealedStore otherSealed = new MemorySealedStore();
@@ -83,10 +97,43 @@ class LedgerHistoryTest {
             tight.apply(log.get(i));
             mostFiles = Math.max(mostFiles, files.count());
         }
-        assertThat(mostFiles).isPositive();
+        assertThat(mostFiles > 0).as("only a root of shards holds no rows").isEqualTo(settings.ledgerShards() == 1);
         assertThat(everyWindow(tight.reads())).isNotEmpty().isEqualTo(everyWindow(ledger.reads()));
         assertThat(tight.reads().summary().comparisons())
                 .isEqualTo(ledger.reads().summary().comparisons());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void inTheEndALedgerHoldsNoMemoryOrFileThatARestartWouldFree(long seed) {
+        List<Bytes> log = logOf(seed);
+        HeapFiles files = new HeapFiles();
+        LedgerState tight = LedgerReplica.emptyState(settings, GroupId.LEDGER, sealed, files);
+        tight.limitMemory(0);
+        log.forEach(tight::apply);
+
+        Set<Long> named = new HashSet<>();
+        RowFiles noting = new RowFiles() {
+            @Override
+            public Draft create() {
+                return files.create();
+            }
+
+            @Override
+            public Stored open(long id) {
+                named.add(id);
+                return files.open(id);
+            }
+        };
+        List<Bytes> frames = new ArrayList<>();
+        tight.write(frames::add);
+        LedgerState restarted = new LedgerState(
+                settings, GroupId.LEDGER, false, sealed, new RowSpace(noting, Runnable::run), alarm -> {});
+        restarted.read(frames.iterator()::next);
+
+        assertThat(files.count()).isEqualTo(named.size());
+        assertThat(tight.reads().summary().memory().bytes())
+                .isLessThanOrEqualTo(restarted.reads().summary().memory().bytes());
     }
 
     @ParameterizedTest

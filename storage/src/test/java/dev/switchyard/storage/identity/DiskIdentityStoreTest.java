@@ -281,7 +281,11 @@ class DiskIdentityStoreTest {
         double sum = 0;
         for (int generation = first; generation < end; generation++) {
             load(List.of(leader, follower), generation, identities, 80);
-            sum += (leader.memoryBytes() + 2.0 * follower.memoryBytes()) / leader.size();
+            double bytesEach = (leader.memoryBytes() + 2.0 * follower.memoryBytes()) / leader.size();
+            if (generation >= 20) {
+                assertThat(bytesEach).as("even at a peak, 6 for each replica").isLessThan(3 * 6);
+            }
+            sum += bytesEach;
         }
         return sum / (end - first);
     }

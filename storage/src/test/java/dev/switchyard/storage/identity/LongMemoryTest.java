@@ -1,6 +1,7 @@
 package dev.switchyard.storage.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityLookup;
@@ -61,6 +62,27 @@ class LongMemoryTest {
             assertOnDiskOnly(store, first);
         }
         try (DiskIdentityStore store = open("b", snapshot, last.index())) {
+            assertOnDiskOnly(store, first);
+        }
+    }
+
+    @Test
+    void aFlippedBitInATableOnDiskIsThrownAndThenTheTableIsBuiltAgain() throws IOException {
+        allowance = Model.ALL_ON_DISK;
+        Model.Entry first;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            first = fill(store, 1, 5000);
+            fill(store, 60, 5000);
+            Path oldest =
+                    Folders.list(root.resolve("a"), TagFile.FILE_PREFIX + "0-").get(0);
+            byte[] bytes = Files.readAllBytes(oldest);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(oldest, bytes);
+            assertThatThrownBy(() -> Model.count(store, first.ids(), first.timeS()))
+                    .hasMessageContaining("checksum")
+                    .isInstanceOfSatisfying(DamagedFileException.class, store::discard);
+        }
+        try (DiskIdentityStore store = open("a", null, -1)) {
             assertOnDiskOnly(store, first);
         }
     }
