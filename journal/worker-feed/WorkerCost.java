@@ -40,6 +40,14 @@ public class WorkerCost {
         }
     }
 
+    /** 15 us an event, which one thread cannot keep up with. */
+    public static class Slow implements Job {
+        public void process(Event event, Meters meters) {
+            for (long until = System.nanoTime() + 15_000; System.nanoTime() < until; ) Thread.onSpinWait();
+            meters.addAsSent();
+        }
+    }
+
     public static void main(String[] args) throws Exception {
         boolean small = args[0].equals("small");
         int rate = small ? 33_000 : 166_000;
@@ -57,7 +65,7 @@ public class WorkerCost {
     }
 
     static WorkerProcess start(String job) throws Exception {
-        Class<? extends Job> type = Map.<String, Class<? extends Job>>of("reads", dev.switchyard.load.DataReadingJob.class, "named", Named.class, "by", By.class).get(job);
+        Class<? extends Job> type = Map.<String, Class<? extends Job>>of("reads", dev.switchyard.load.DataReadingJob.class, "named", Named.class, "by", By.class, "slow", Slow.class).get(job);
         Path jar = type == null ? null : Files.write(Files.createTempFile("job", ".jar"), JobPacker.pack(type));
         String defined = String.join(",", IntStream.range(0, 4).mapToObj(m -> "{'name':'ms" + m + "','type':'meter_" + m + "','value':'ms','by':['region']}").toList());
         Map<String, String> settings = job.equals("defined") ? Map.of("meters", "[" + defined.replace('\'', '"') + "]") : Map.of();
@@ -65,10 +73,10 @@ public class WorkerCost {
     }
 
     static void run(String name, WorkerProcess worker, long pid, List<LogEntry> log, int rate, boolean each) {
-        AtomicLong bytes = new AtomicLong();
+        AtomicLong bytes = new AtomicLong(), committedS = new AtomicLong();
         for (int run = 1; run <= 2; run++) {
             worker.open(new Task(Lane.owner("v1"), run - 1, 0, run, null), Checkpoint.START, new RunListener() {
-                public void committed(Commit chunk) { bytes.addAndGet(chunk.bytes()); }
+                public void committed(Commit chunk) { bytes.addAndGet(chunk.bytes()); committedS.set(chunk.toS()); }
                 public void credited(long bytes) {}
                 public void reachedMark() {}
                 public void ended(WorkerReport.Stuck stuck) { if (stuck != null) System.out.println("ENDED " + stuck); }
@@ -93,9 +101,9 @@ public class WorkerCost {
         java.util.concurrent.locks.LockSupport.parkNanos(500_000_000);
         long[] end = cpu(pid);
         double events = (SECONDS - COLD_S) * (double) rate;
-        System.out.printf("start %4d ms, with the first %d s %5d ms | then ns/event: all %4.0f, job %4.0f, main %3.0f, JIT %3.0f | commits %4.1f B/event | %s%n", loaded / 1_000_000, COLD_S,
+        System.out.printf("start %4d ms, with the first %d s %5d ms | then ns/event: all %4.0f, job %4.0f, main %3.0f, JIT %3.0f | commits %4.1f B/event, %d s behind | %s%n", loaded / 1_000_000, COLD_S,
                 cold[0] / 1_000_000, (end[0] - cold[0]) / events, (end[1] - cold[1]) / events, (end[2] - cold[2]) / events,
-                (end[3] - cold[3]) / events, bytes.get() / (double) SECONDS / rate, name);
+                (end[3] - cold[3]) / events, bytes.get() / (double) SECONDS / rate, NOW_S + SECONDS - committedS.get(), name);
         worker.close();
     }
 

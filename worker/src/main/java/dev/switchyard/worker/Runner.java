@@ -1,5 +1,6 @@
 package dev.switchyard.worker;
 
+import dev.switchyard.core.worker.JobThreads;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Computation;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One thread of a worker, and the runs that it owns. The node's credit bounds its queue. */
 final class Runner implements Runnable {
     private static final int CREDIT_BYTES = Pipe.MAX_UNCREDITED_BYTES / 4;
+    private static final int MAX_PARTS = 8;
     private static final int ERROR_CHARS = 1000;
 
     /** For the rows of all runs together. A table that doubles needs three times its size for a moment. */
@@ -47,6 +49,7 @@ final class Runner implements Runnable {
     private final Bodies.Setup setup;
     private final JobLoader jobs;
     private final AtomicInteger allRuns;
+    private final JobThreads threads;
     private final Consumer<Message> out;
     private final BlockingQueue<List<Message>> queue = new LinkedBlockingQueue<>();
     private final Map<Long, Run> runs = new HashMap<>();
@@ -68,6 +71,9 @@ final class Runner implements Runnable {
         this.jobs = jobs;
         this.allRuns = allRuns;
         this.out = out;
+        // The other half is for the node, whose acks come first.
+        int maxParts = Math.max(1, Math.min(MAX_PARTS, Runtime.getRuntime().availableProcessors() / 2));
+        threads = new LoadedThreads(jobs::create, maxParts, System::nanoTime);
     }
 
     void submit(List<Message> messages) {
@@ -111,7 +117,7 @@ final class Runner implements Runnable {
 
         String build = setup.build().id();
         Computation computation = new Computation(
-                setup.settings(), task, open.from(), jobs.create(), build, Computation.CHUNK_BYTES, commits);
+                setup.settings(), task, open.from(), threads, build, Computation.CHUNK_BYTES, commits);
         computation.spillTo(new Spill(() -> Math.max(LEAST_ROW_BYTES, ROW_BYTES / allRuns.get()), ScratchFile::new));
         end(task.attempt());
         runs.put(task.attempt(), new Run(task, computation));

@@ -1,5 +1,6 @@
 package dev.switchyard.worker;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
@@ -28,6 +29,7 @@ public final class WorkerMain {
     static final Message BLAMED = new Message(Kind.LAST_WORDS, 0, 0, Bytes.EMPTY);
 
     private static final int MAX_THREADS = 8;
+    private static final long EXIT_WAIT_NANOS = 300_000_000;
 
     /** Given up to say which event used up the heap. */
     private static final AtomicReference<byte @Nullable []> RESERVE = new AtomicReference<>(new byte[8 << 20]);
@@ -111,7 +113,7 @@ public final class WorkerMain {
             new Thread(runner, "job-" + i).start();
         }
         Runtime.getRuntime()
-                .addShutdownHook(new Thread(() -> runners.forEach(runner -> blame(runner, "the process exited"))));
+                .addShutdownHook(new Thread(this::exits));
         new Thread(
                         new Watchdog(runners, this::hangs, busy -> send(new Message(Kind.BEAT, 0, busy, Bytes.EMPTY))),
                         "watchdog")
@@ -134,6 +136,12 @@ public final class WorkerMain {
             Files.delete(file);
             throw e;
         }
+    }
+
+    /** The job's other threads get time to finish, so that the event which is left is the one that called exit. */
+    private void exits() {
+        LockSupport.parkNanos(EXIT_WAIT_NANOS);
+        runners.forEach(runner -> blame(runner, "the process exited"));
     }
 
     private void hangs(Runner runner) {

@@ -20,6 +20,7 @@ public final class BlockReader {
     /** Reads as columns of no events. */
     private static final Bytes NO_EVENTS = Bytes.of(new byte[32]);
 
+    private final EventBlock block;
     private final Dictionary names;
     private final int count;
     private final PackedNumbers series;
@@ -45,6 +46,7 @@ public final class BlockReader {
 
     /** The dictionary must have taken the block already. */
     public BlockReader(EventBlock block, Dictionary names) {
+        this.block = block;
         this.names = names;
         Decoder in = new Decoder(block.events().isEmpty() ? NO_EVENTS : block.events());
         count = in.getInt();
@@ -63,6 +65,11 @@ public final class BlockReader {
     /** For a block that defines all its own names. */
     public static BlockReader alone(EventBlock block) {
         return new BlockReader(block, Dictionary.empty().with(block));
+    }
+
+    /** One more reader of the same block, for another thread. The dictionary must not grow while both read. */
+    public BlockReader another() {
+        return new BlockReader(block, names);
     }
 
     public int count() {

@@ -1,5 +1,8 @@
 package dev.switchyard.core.worker;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.LogReader;
@@ -12,11 +15,9 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,29 +28,28 @@ import org.jspecify.annotations.Nullable;
 public final class Computation implements LogReader.Listener {
     public static final int CHUNK_BYTES = 512 * 1024;
 
-    private static final int ROWS_BETWEEN_LOOKS = 1024;
-
     private final Settings settings;
     private final Task task;
-    private final Job job;
+    private final JobThreads threads;
     private final String build;
     private final int chunkBytes;
     private final Consumer<Commit> out;
     private final LogReader reader;
-    private final TreeMap<Long, OpenWindow> windows = new TreeMap<>();
-    /** Spares late events a walk through the tree. */
-    private final @Nullable OpenWindow[] recent = new OpenWindow[32];
+    /** Replaced whole, since a watchdog reads it. */
+    private volatile List<ComputationPart> parts = List.of();
 
-    private final Selection chosen = new Selection(this::open);
-    private final RowAllowance allowance = new RowAllowance();
-    private @Nullable BlockReader current;
     private @Nullable Spill spill;
+
+    /** On the caller's thread alone. */
+    public Computation(Settings settings, Task task, Checkpoint from, Job job, String build, int chunkBytes, Consumer<Commit> out) {
+        this(settings, task, from, JobThreads.only(job), build, chunkBytes, out);
+    }
 
     public Computation(
             Settings settings,
             Task task,
             Checkpoint from,
-            Job job,
+            JobThreads threads,
             String build,
             int chunkBytes,
             Consumer<Commit> out) {
@@ -58,20 +58,21 @@ public final class Computation implements LogReader.Listener {
         }
         this.settings = settings;
         this.task = task;
-        this.job = job;
+        this.threads = threads;
         this.build = build;
         this.chunkBytes = chunkBytes;
         this.out = out;
         reader = new LogReader(settings, from);
+        addPart();
     }
 
     /** Without this, all rows stay in memory. With it, {@link #close} must be called. */
     public void spillTo(Spill room) {
-        spill = room;
+        spill = new Spill(() -> room.limitBytes().getAsLong() / parts.size(), room.files());
     }
 
     public void close() {
-        tallies().forEach(Tally::deleteFiles);
+        parts.forEach(part -> part.drain(Long.MAX_VALUE, null));
     }
 
     /** Takes the next entry after the checkpoint. */
@@ -79,56 +80,53 @@ public final class Computation implements LogReader.Listener {
         reader.read(index, PartitionEntry.decode(entry), this);
     }
 
-    /** The event that the job is processing, or threw on. */
+    /** The event that the job is processing, or threw on. If there are several, that of the first part. */
     public @Nullable BlockReader current() {
-        return current;
+        for (ComputationPart part : parts) {
+            BlockReader event = part.current();
+            if (event != null) {
+                return event;
+            }
+        }
+        return null;
     }
 
     @Override
-    public void events(BlockReader event, boolean wereParked) {
-        int found = event.nextStretch();
-        if (found == 0) {
+    public void events(BlockReader events, boolean wereParked) {
+        if (events.count() == 0) {
             return;
         }
-        // Cells by number pay off only in the window that gets nearly all events, and in the one before until it
-        // closes.
-        if (!wereParked) {
-            for (long timeS :
-                    new long[] {reader.timeS(), reader.timeS() - Math.min(settings.graceS(), settings.smallestS())}) {
-                OpenWindow busy = open(timeS);
-                if (!busy.share.isEmpty()) {
-                    busy.tally.numberBy(event.seriesNames());
-                }
-            }
+        int count = Math.min(events.count(), threads.parts());
+        while (parts.size() < count) {
+            addPart();
         }
-        OpenWindow usual = open(wereParked ? event.time().getEpochSecond() : reader.timeS());
-        EventView view = new EventView(event);
-        MeterSink meters = new MeterSink(event, usual.tally, allowance);
-        for (; found > 0; found = event.nextStretch()) {
-            chosen.choose(event, found, usual);
-            chosen.prefetch(event.seriesNames(), view.readsNames() || meters.readsNames());
-            allowance.earn(chosen.count());
-            current = event;
-            processChosen(event, view, meters);
-            current = null;
-            if (spill != null && allowance.hasGrownBy(ROWS_BETWEEN_LOOKS)) {
-                keepWithin(spill);
-            }
+        if (count > 1) {
+            events.seriesNames().buckets(); // Afterwards the parts only read them.
         }
+        List<Runnable> work = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            int number = i;
+            BlockReader own = i == 0 ? events : events.another();
+            work.add(() -> compute(own, wereParked, number, count));
+        }
+        threads.runAll(work);
     }
 
-    private void keepWithin(Spill room) {
-        long limitBytes = room.limitBytes().getAsLong();
-        while (tallies().mapToLong(Tally::memoryBytes).sum() > limitBytes) {
-            tallies()
-                    .max(Comparator.comparingLong(Tally::memoryBytes))
-                    .orElseThrow()
-                    .spill(room.files().get());
-        }
+    private void addPart() {
+        ComputationPart added = new ComputationPart(settings.smallestS(), threads.newJob(), this::share);
+        parts = Stream.concat(parts.stream(), Stream.of(added)).toList();
     }
 
-    private Stream<Tally> tallies() {
-        return windows.values().stream().map(window -> window.tally);
+    private void compute(BlockReader events, boolean wereParked, int number, int count) {
+        ComputationPart part = parts.get(number);
+        if (wereParked) {
+            part.compute(events, events.time().getEpochSecond(), number, count, spill);
+            return;
+        }
+        // Numbers pay off only in the window that gets nearly all events, and in the one before until it closes.
+        part.numberBy(events.seriesNames(), reader.timeS());
+        part.numberBy(events.seriesNames(), reader.timeS() - Math.min(settings.graceS(), settings.smallestS()));
+        part.compute(events, reader.timeS(), number, count, spill);
     }
 
     @Override
@@ -137,27 +135,6 @@ public final class Computation implements LogReader.Listener {
         if (audit != null && serial <= audit.backfilledThrough()) {
             events(event, true);
         }
-    }
-
-    private void processChosen(BlockReader event, EventView view, MeterSink meters) {
-        for (int i = 0; i < chosen.count(); i++) {
-            event.moveTo(chosen.event(i));
-            meters.addTo(chosen.tally(i));
-            job.process(view, meters);
-            meters.endEvent();
-        }
-    }
-
-    private OpenWindow open(long timeS) {
-        Window window = Window.containing(settings.smallestS(), timeS);
-        int slot = (int) (window.startS() / window.sizeS()) & (recent.length - 1);
-        OpenWindow open = recent[slot];
-        if (open == null || open.startS != window.startS()) {
-            open = windows.computeIfAbsent(
-                    window.startS(), startS -> new OpenWindow(window, share(window), new Tally(allowance)));
-            recent[slot] = open;
-        }
-        return open;
     }
 
     private BucketSet share(Window window) {
@@ -173,19 +150,16 @@ public final class Computation implements LogReader.Listener {
 
     @Override
     public void tick(long fromS, long toS, boolean flush) {
-        Map<Long, OpenWindow> due =
-                flush ? windows : windows.headMap(toS - settings.graceS() - settings.smallestS(), true);
-        if (toS > task.cursorS()) {
-            CommitWriter commit = new CommitWriter(task, build, fromS, toS, chunkBytes, out);
-            due.values().forEach(window -> window.tally.writeTo(commit, window.startS));
+        long lastDueS = flush ? Long.MAX_VALUE : toS - settings.graceS() - settings.smallestS();
+        CommitWriter commit = toS > task.cursorS() ? new CommitWriter(task, build, fromS, toS, chunkBytes, out) : null;
+        for (ComputationPart part : parts) {
+            part.drain(lastDueS, commit);
+        }
+        if (commit != null) {
             commit.finish();
         }
-        due.values().forEach(window -> window.tally.deleteFiles());
-        due.clear();
         if (flush) {
-            allowance.reset();
+            parts.forEach(ComputationPart::renewAllowance);
         }
-        Arrays.fill(recent, null);
-        chosen.forgetTallies();
     }
 }

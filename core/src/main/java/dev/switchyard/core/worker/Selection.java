@@ -29,10 +29,11 @@ final class Selection {
         this.windowAtS = windowAtS;
     }
 
-    void choose(BlockReader stretch, int found, OpenWindow usual) {
+    /** Of the stretch's events, it looks at every {@code step}th from {@code first}. */
+    void choose(BlockReader stretch, int first, int step, int found, OpenWindow usual) {
         stretch.unpack(allSeries, allTimesNanos);
         tallies[0] = usual.tally;
-        int otherCount = splitByWindow(found, usual);
+        int otherCount = splitByWindow(first, step, found, usual);
         if (!usual.hasAll) {
             keepShare(stretch.seriesNames().buckets(), usual);
         }
@@ -40,16 +41,17 @@ final class Selection {
         chooseOthers(otherCount, stretch.seriesNames(), usual);
     }
 
-    private int splitByWindow(int found, OpenWindow usual) {
+    private int splitByWindow(int first, int step, int found, OpenWindow usual) {
         int held = 0;
-        for (int event = 0; event < found; event++) {
+        int seen = 0;
+        for (int event = first; event < found; event += step, seen++) {
             events[held] = event;
             series[held] = (int) allSeries[event];
-            others[event - held] = event;
+            others[seen - held] = event;
             held += usual.holds(allTimesNanos[event]) ? 1 : 0;
         }
         usualCount = held;
-        return found - held;
+        return seen - held;
     }
 
     private void keepShare(char[] buckets, OpenWindow usual) {

@@ -1,5 +1,7 @@
 package dev.switchyard.simulator.node;
 
+import dev.switchyard.core.worker.JobThreads;
+import dev.switchyard.simulator.world.World;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.feed.RunListener;
@@ -43,13 +45,31 @@ final class WorkerRun {
         this.listener = listener;
         this.processLives = processLives;
         commits = listener::committed;
-        Job job = new BillingJob();
-        job.configure(build.settings());
         int chunkBytes = machine.world.oneOf(List.of(1, 40, Computation.CHUNK_BYTES));
         Settings settings = node.cluster.charter.settings();
         check = new CommitCheck(settings, task, build.id());
-        computation = new Computation(settings, task, from, job, build.id(), chunkBytes, this::commit);
+        computation = new Computation(settings, task, from, new InTurn(machine.world, build), build.id(), chunkBytes, this::commit);
         fedIndex = from.index();
+    }
+
+    /** Cuts blocks into any number of parts, and runs them one after another. */
+    private record InTurn(World world, Build build) implements JobThreads {
+        @Override
+        public int parts() {
+            return world.chance(0.7) ? 1 : world.between(2, 4);
+        }
+
+        @Override
+        public Job newJob() {
+            Job job = new BillingJob();
+            job.configure(build.settings());
+            return job;
+        }
+
+        @Override
+        public void runAll(List<Runnable> parts) {
+            parts.forEach(Runnable::run);
+        }
     }
 
     private void commit(Commit chunk) {

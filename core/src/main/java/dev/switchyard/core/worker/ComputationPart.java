@@ -1,0 +1,123 @@
+package dev.switchyard.core.worker;
+
+import java.util.Comparator;
+import java.util.stream.Stream;
+import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.block.Names;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.job.Job;
+import dev.switchyard.protocol.Window;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One instance of a job, and the rows that it has made since they were last committed. One thread at a time uses it. */
+final class ComputationPart {
+    private static final int ROWS_BETWEEN_LOOKS = 1024;
+
+    private final long windowSizeS;
+    private final Job job;
+    private final Function<Window, BucketSet> shares;
+    private final TreeMap<Long, OpenWindow> windows = new TreeMap<>();
+    /** Spares late events a walk through the tree. */
+    private final @Nullable OpenWindow[] recent = new OpenWindow[32];
+
+    private final Selection chosen = new Selection(this::open);
+    private final RowAllowance allowance = new RowAllowance();
+    private @Nullable BlockReader current;
+
+    ComputationPart(long windowSizeS, Job job, Function<Window, BucketSet> shares) {
+        this.windowSizeS = windowSizeS;
+        this.job = job;
+        this.shares = shares;
+    }
+
+    @Nullable
+    BlockReader current() {
+        return current;
+    }
+
+    /** Has the window at this time count series by their numbers. */
+    void numberBy(Names series, long timeS) {
+        OpenWindow busy = open(timeS);
+        if (!busy.share.isEmpty()) {
+            busy.tally.numberBy(series);
+        }
+    }
+
+    /**
+     * Computes one of each so many events of a block that has not been begun.
+     *
+     * @param usualS a time in the window that most of them have
+     */
+    void compute(BlockReader event, long usualS, int part, int parts, @Nullable Spill spill) {
+        OpenWindow usual = open(usualS);
+        EventView view = new EventView(event);
+        MeterSink meters = new MeterSink(event, usual.tally, allowance);
+        for (int found = event.nextStretch(); found > 0; found = event.nextStretch()) {
+            chosen.choose(event, part, parts, found, usual);
+            chosen.prefetch(event.seriesNames(), view.readsNames() || meters.readsNames());
+            // Each part may make the same rows, and a job must not be refused for having been cut up.
+            allowance.earn(chosen.count() * parts);
+            current = event;
+            processChosen(event, view, meters);
+            current = null;
+            if (spill != null && allowance.hasGrownBy(ROWS_BETWEEN_LOOKS)) {
+                keepWithin(spill);
+            }
+        }
+    }
+
+    private void keepWithin(Spill room) {
+        long limitBytes = room.limitBytes().getAsLong();
+        while (tallies().mapToLong(Tally::memoryBytes).sum() > limitBytes) {
+            tallies()
+                    .max(Comparator.comparingLong(Tally::memoryBytes))
+                    .orElseThrow()
+                    .spill(room.files().get());
+        }
+    }
+
+    private Stream<Tally> tallies() {
+        return windows.values().stream().map(window -> window.tally);
+    }
+
+    private void processChosen(BlockReader event, EventView view, MeterSink meters) {
+        for (int i = 0; i < chosen.count(); i++) {
+            event.moveTo(chosen.event(i));
+            meters.addTo(chosen.tally(i));
+            job.process(view, meters);
+            meters.endEvent();
+        }
+    }
+
+    private OpenWindow open(long timeS) {
+        Window window = Window.containing(windowSizeS, timeS);
+        int slot = (int) (window.startS() / windowSizeS) & (recent.length - 1);
+        OpenWindow open = recent[slot];
+        if (open == null || open.startS != window.startS()) {
+            open = windows.computeIfAbsent(
+                    window.startS(), startS -> new OpenWindow(window, shares.apply(window), new Tally(allowance)));
+            recent[slot] = open;
+        }
+        return open;
+    }
+
+    /** Gives up the rows of the windows that start no later than this. With no commit, they are dropped. */
+    void drain(long lastStartS, @Nullable CommitWriter commit) {
+        Map<Long, OpenWindow> due = windows.headMap(lastStartS, true);
+        if (commit != null) {
+            due.values().forEach(window -> window.tally.writeTo(commit, window.startS));
+        }
+        due.values().forEach(window -> window.tally.deleteFiles());
+        due.clear();
+        Arrays.fill(recent, null);
+        chosen.forgetTallies();
+    }
+
+    void renewAllowance() {
+        allowance.reset();
+    }
+}
