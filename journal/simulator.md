@@ -30,6 +30,16 @@ That is the only one. It found no wrong total, backward read or changed owner.
 Its profile also showed that sealing a window made a buffer for each of 4,096 buckets, empty or not: 30% of the
 simulator's time. Sealing now skips empty buckets.
 
+## The feed is no longer a copy
+
+The simulator had its own few lines for feeding a worker and for sending commits, with no credit, no catching up from the stored
+log and no handover after a patch. Those classes now live in `core/feed`, behind interfaces, and it runs them. They had no
+fault. But the changed order of events showed one in control at seed 475: a deposed leader threw when the ledger was an epoch ahead of it.
+
+Of 200 seeds, these catch a mistake in the feed: a tick that is not passed on, 196; credit that never returns, 150; no
+restart after a refused commit, 98; skipping ahead after a wait, 4. None caught the last until half of the simulated nodes
+had room for only 2 KB of commits.
+
 ## Does it catch mistakes?
 
 `simulator/mistakes.py` makes one mistake at a time in a scratch copy. The first sixteen are the mistakes that broke an
