@@ -1,9 +1,9 @@
 package dev.switchyard.worker;
 
-import dev.switchyard.core.worker.JobThreads;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Computation;
+import dev.switchyard.core.worker.JobThreads;
 import dev.switchyard.core.worker.Spill;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
@@ -116,8 +116,8 @@ final class Runner implements Runnable {
         };
 
         String build = setup.build().id();
-        Computation computation = new Computation(
-                setup.settings(), task, open.from(), threads, build, Computation.CHUNK_BYTES, commits);
+        Computation computation =
+                new Computation(setup.settings(), task, open.from(), threads, build, Computation.CHUNK_BYTES, commits);
         computation.spillTo(new Spill(() -> Math.max(LEAST_ROW_BYTES, ROW_BYTES / allRuns.get()), ScratchFile::new));
         end(task.attempt());
         runs.put(task.attempt(), new Run(task, computation));

@@ -1,6 +1,5 @@
 package dev.switchyard.worker;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The process that runs one lane's job for a node. It holds nothing that cannot be computed again, and dies with the node. */
@@ -112,8 +112,7 @@ public final class WorkerMain {
             runners.add(runner);
             new Thread(runner, "job-" + i).start();
         }
-        Runtime.getRuntime()
-                .addShutdownHook(new Thread(this::exits));
+        Runtime.getRuntime().addShutdownHook(new Thread(this::exits));
         new Thread(
                         new Watchdog(runners, this::hangs, busy -> send(new Message(Kind.BEAT, 0, busy, Bytes.EMPTY))),
                         "watchdog")

@@ -52,7 +52,9 @@ class ParallelRunTest {
             meters.addDistinct(Meter.distinct("users"), event.data().get("user"));
         };
         Map<String, List<Row>> alone = rowsByTickAndWindow(computation(job, 1));
-        assertThat(rowsByTickAndWindow(computation(job, 5))).hasSizeGreaterThan(20).isEqualTo(alone);
+        assertThat(rowsByTickAndWindow(computation(job, 5)))
+                .hasSizeGreaterThan(20)
+                .isEqualTo(alone);
         assertThat(used).hasSizeGreaterThan(2);
     }
 
@@ -66,13 +68,16 @@ class ParallelRunTest {
                 },
                 5);
         assertThatThrownBy(() -> rowsByTickAndWindow(computation)).hasMessage("no price");
-        assertThat(computation.current()).isNotNull().matches(event -> event.id().equals("12-1003"));
+        assertThat(computation.current())
+                .isNotNull()
+                .matches(event -> event.id().equals("12-1003"));
     }
 
     private Computation computation(Job job, int maxParts) {
         AtomicLong reads = new AtomicLong();
         // Time passes only between the start and the end of the work, which is every third reading.
-        LoadedThreads threads = new LoadedThreads(() -> job, maxParts, () -> reads.getAndIncrement() / 3 * 1_000_000_000);
+        LoadedThreads threads =
+                new LoadedThreads(() -> job, maxParts, () -> reads.getAndIncrement() / 3 * 1_000_000_000);
         Task task = new Task(Lane.owner("v1"), 0, 0, 0, null);
         return new Computation(SETTINGS, task, Checkpoint.START, threads, "b", 4096, this::keep);
     }
@@ -106,7 +111,8 @@ class ParallelRunTest {
             Advance advance = second == 0
                     ? new Advance(0, 0, List.of(Epoch.first("v1")), tick)
                     : new Advance(tick[0] - 1, 1, List.of(), tick);
-            log.add(new PartitionEntry.Batch(0, second, 0, 0, advance, List.of(), writer.take(second % 5 == 0), Backfill.NONE)
+            log.add(new PartitionEntry.Batch(
+                            0, second, 0, 0, advance, List.of(), writer.take(second % 5 == 0), Backfill.NONE)
                     .encode());
         }
         return log;
@@ -124,7 +130,8 @@ class ParallelRunTest {
                     Bytes.utf8("s"),
                     Bytes.utf8(second + "-" + i),
                     new Amount().set(random.nextInt(1000), 2),
-                    Bytes.utf8("{\"data\":{\"region\":\"r" + random.nextInt(3) + "\",\"user\":" + random.nextInt(9) + "}}"));
+                    Bytes.utf8("{\"data\":{\"region\":\"r" + random.nextInt(3) + "\",\"user\":" + random.nextInt(9)
+                            + "}}"));
         }
         return out.bytes();
     }

@@ -1,8 +1,5 @@
 package dev.switchyard.core.worker;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.LogReader;
@@ -14,10 +11,10 @@ import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +38,14 @@ public final class Computation implements LogReader.Listener {
     private @Nullable Spill spill;
 
     /** On the caller's thread alone. */
-    public Computation(Settings settings, Task task, Checkpoint from, Job job, String build, int chunkBytes, Consumer<Commit> out) {
+    public Computation(
+            Settings settings,
+            Task task,
+            Checkpoint from,
+            Job job,
+            String build,
+            int chunkBytes,
+            Consumer<Commit> out) {
         this(settings, task, from, JobThreads.only(job), build, chunkBytes, out);
     }
 

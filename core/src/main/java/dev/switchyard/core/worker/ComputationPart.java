@@ -1,16 +1,16 @@
 package dev.switchyard.core.worker;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Names;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Window;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One instance of a job, and the rows that it has made since they were last committed. One thread at a time uses it. */

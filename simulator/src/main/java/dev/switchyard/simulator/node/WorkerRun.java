@@ -1,7 +1,5 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.core.worker.JobThreads;
-import dev.switchyard.simulator.world.World;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.feed.RunListener;
@@ -10,12 +8,14 @@ import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.CommitCheck;
 import dev.switchyard.core.worker.Computation;
+import dev.switchyard.core.worker.JobThreads;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.world.Machine;
+import dev.switchyard.simulator.world.World;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -48,7 +48,8 @@ final class WorkerRun {
         int chunkBytes = machine.world.oneOf(List.of(1, 40, Computation.CHUNK_BYTES));
         Settings settings = node.cluster.charter.settings();
         check = new CommitCheck(settings, task, build.id());
-        computation = new Computation(settings, task, from, new InTurn(machine.world, build), build.id(), chunkBytes, this::commit);
+        computation = new Computation(
+                settings, task, from, new InTurn(machine.world, build), build.id(), chunkBytes, this::commit);
         fedIndex = from.index();
     }
 
