@@ -47,6 +47,7 @@ written before any code.
 | | [Worker feed](worker-feed.md) | What does a worker cost, and why is a ramp dearer? |
 | | [Client data](client-data.md) | How does the Java client write `data` without garbage? |
 | | [Tenant spread](tenant-spread.md) | Over how many partitions does a tenant spread? |
+| | [One loop](one-loop.md) | How many threads does a request need, and when do they wake? |
 | | [Batch delay](batch-delay.md) | How long does a leader gather events? |
 | | [Pauses](pauses.md) | Which collector, and which settings? |
 | Totals | [Ledger reads](ledger-reads.md) | What do linearizable reads cost, and what bounds the ledger's memory? |

@@ -41,6 +41,15 @@ handshakes had been what held senders back. With the last row's limit a rollback
 Session resumption and a pool for handshakes were not built: on one core a pool adds no CPU, and senders that get their 429
 in time do not reconnect.
 
+## Measured again
+
+`Lobby` is now `HandshakeQueue`. With [one loop for senders](one-loop.md), three cold one-core nodes met 9,000 connections again, and were asked for
+their status 33 times. With the queue, 28, 27 and 31 answers came within 5 s. Without it, 13 did, so it stays.
+
+Ingest in such a rush is still a matter of luck, in release 0.2 too. That acked about 140,000 events/s in one run and 20,000 in another. The new
+design acked 3,000, 5,000 and 200,000 with the queue, and 75,000 without. In a bad run the nodes accept ten times what their senders
+hear of, presumably because those have timed out. That is not solved.
+
 ## The Java client's port
 
 `connection-rush/ClientRush.java` opens 3,000 TLS connections that each send 700 KB a second. With the JDK's TLS, 2,986 calls

@@ -76,6 +76,8 @@ in a hidden batch should be cheaper, but was not built: each result would then w
 
 ## Who copies events into chunks
 
+With few logs, [this changed again](one-loop.md), as did the gap between rounds.
+
 At first each submitting thread did, under a lock for each partition. With 200 partitions a request of 1,000 events took 200
 locks and 400 atomic updates, on cache lines that other cores had just written, and routing cost more than decoding JSON: 6.6%
 of a node's samples against 4.3%. Now the submitter sorts its run by partition and queues it once, and the router's thread
