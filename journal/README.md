@@ -69,3 +69,4 @@ written before any code.
 | | [Ordinary mistakes](ordinary-mistakes.md) | What did new bad inputs break? |
 | | [Safeguards](safeguards.md) | Does each test fail without its safeguard? |
 | | [Flink as a peer](flink-peer.md) | How was the peer tuned? |
+| | [The figures of release 0.2](release-0.2-figures.md) | What did the previous release measure, on one machine and on 940? |
