@@ -19,6 +19,8 @@ so the delays below are rough. A bystander tenant sent 50 events a second, and i
 | A guarded candidate that is wrong on rare late events, or drops rare ones; one node or all killed just after | Every tenant's sealed total was exact, in both sizes. |
 | Backfill, restate, backfill and restate twice more, for all five aggregates | `usage` and `export` agreed with the arithmetic at each step. |
 | 31 days in Kolkata with events on both edges, all backfilled | `export` (16 s) and `usage` (23 ms a tenant) were right in all 150 rows. |
+| Folders in which 563aaad had run out of heap, by UUIDs and by early events; one with a racing job stuck | Each opened at the same heap, with exact totals. The job's crash loop did not come again in 1.1 million events. |
+| `chaos` with all 22 faults, now with hostile jobs and backfills | Every promise was kept for 155,378 events and 1,998 backfilled ones. The longest wait for an ack was 9.8 s. |
 
 ## What broke
 
@@ -47,6 +49,7 @@ the larger regions without the smaller dictionary.
 ## What remains
 
 - No tenant is refused for its rows. One that makes them faster than the ledger can sort them delays all windows: by
-  over 35 s for 5 GB of names in a minute, and by over 90 s for 8 GB of dimensions. Acks go on.
+  over 35 s for 5 GB of names in a minute, and by over 90 s for 8 GB of dimensions. Acks go on. After a flood of 20 s, the
+  windows were exact about 80 s later.
 - A job's late addition can still be lost if its window seals first, or if its worker restarts before the patch and the job does not do it again.
 - In PostgreSQL, `adjusted_totals.value` is null where a backfill merges into a `latest` or `distinct` row. `export` and `usage` have it.
