@@ -50,6 +50,6 @@ the larger regions without the smaller dictionary.
 
 - No tenant is refused for its rows. One that makes them faster than the ledger can sort them delays all windows: by
   over 35 s for 5 GB of names in a minute, and by over 90 s for 8 GB of dimensions. Acks go on. After a flood of 20 s, the
-  windows were exact about 80 s later.
+  windows were exact 90 s later.
 - A job's late addition can still be lost if its window seals first, or if its worker restarts before the patch and the job does not do it again.
 - In PostgreSQL, `adjusted_totals.value` is null where a backfill merges into a `latest` or `distinct` row. `export` and `usage` have it.
