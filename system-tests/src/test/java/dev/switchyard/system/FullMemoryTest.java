@@ -8,9 +8,11 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("long")
 class FullMemoryTest {
     private static final int TENANTS = 2_000;
 

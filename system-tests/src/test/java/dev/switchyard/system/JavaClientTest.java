@@ -45,11 +45,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The Java client, the example job and the store of late events, on real nodes. */
+@Tag("long")
 class JavaClientTest {
     /** Lateness outlasts an election on a busy machine. */
     @RegisterExtension

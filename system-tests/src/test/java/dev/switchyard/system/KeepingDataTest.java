@@ -15,11 +15,13 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One history on real processes: it is backed up, expires in part, is lost with its cluster, and is restored. */
+@Tag("long")
 class KeepingDataTest {
 
     private static final int TENANTS = 50;

@@ -11,9 +11,11 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("long")
 class MembershipTest {
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.small();

@@ -20,11 +20,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands send, export, changes and sink postgres. */
+@Tag("long")
 class FilesAndTablesTest {
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.of(3, Settings.of(List.of(2L), 16, 5, 1, 3));
