@@ -15,7 +15,7 @@ worker in real time, as on one node of three, and gives it half of the buckets. 
 | 2 MiB at once; choose, prefetch and merge by name in batches | 99 → 75 | 163 → 145 | 425 → 283 | 542 → 367 | 364 → 288 |
 
 The second row's runs were not side by side, and its two changes were measured only together. Nothing comes of an entry before the next tick, so waiting
-for it delays no result, except by the time to compute what has gathered.
+for it delays no result, except by the time to compute what has gathered. So a worker that is over 10% busy gets each entry at once; that limit is reasoned, not tuned.
 
 **The cost was cache misses, not instructions.** Writing keys without maps and strings was expected to halve `defined`, and gained nothing that showed above
 the noise. Half of its profile was two loads: a series' name, and its row. A worker wakes to cold caches, and each miss waited for the one before.
@@ -44,6 +44,7 @@ sees, and one that fills the heap or exits would take the owner with it. The sta
 Runs were the unit of parallelism, and a run is a log. By arithmetic, a job of 3 µs an event would then stall a million events a second on three nodes.
 So a run cuts each block among more instances of the job while its thread is over 70% busy in the job, and among fewer under 25%. They take every nth event, since
 cutting by bucket would leave a huge tenant on one thread. Each commits its own rows, which the ledger adds up, so the number can change at any entry.
+A job of 15 µs an event then kept up in two runs that needed 2.7 cores between them, and cheap jobs cost the same as before.
 
 ## On a cluster
 

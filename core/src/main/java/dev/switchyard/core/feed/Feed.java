@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Streams a partition's log from a checkpoint into one run in a worker: straight from apply while the run keeps up,
  * and from the stored log while it does not. Nothing comes of an entry before the next tick, so small ones wait for it,
- * and the worker is woken for many at once. It lives on the partition's loop.
+ * and a worker with time to spare is woken for many at once. It lives on the partition's loop.
  */
 public final class Feed implements RunListener {
     /**
@@ -89,7 +89,7 @@ public final class Feed implements RunListener {
         }
         gather(new LogEntry(index, entry));
         long timeS = source.state().timeS();
-        if (timeS != fedS || gatheredBytes >= worker.maxUncreditedBytes() / PARTS) {
+        if (timeS != fedS || worker.isBusy() || gatheredBytes >= worker.maxUncreditedBytes() / PARTS) {
             fedS = timeS;
             handOver();
         }

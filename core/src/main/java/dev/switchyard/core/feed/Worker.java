@@ -17,6 +17,9 @@ public interface Worker {
     /** Exactly once for each run, also after it has ended. */
     void close(long attempt);
 
+    /** Whether its job is so slow that windows would wait noticeably for a whole second's events. */
+    boolean isBusy();
+
     /** How far a run's feed may be ahead of what has been credited. */
     int maxUncreditedBytes();
 }

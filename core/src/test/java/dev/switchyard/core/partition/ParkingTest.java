@@ -27,7 +27,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,43 +37,6 @@ class ParkingTest {
     private static final long KEPT_BYTES = 64 << 10;
 
     private static final long DICTIONARY_BYTES = 50_000;
-
-    /** Every event here is new. */
-    private static final class NoIdentities implements IdentityStore {
-        @Override
-        public boolean covers(long index) {
-            return true;
-        }
-
-        @Override
-        public void add(Fingerprints identities, long earliestS, long latestS) {}
-
-        @Override
-        public @Nullable Search find(
-                Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
-            return null;
-        }
-
-        @Override
-        public void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {}
-
-        @Override
-        public long forgottenThroughS() {
-            return 0;
-        }
-
-        @Override
-        public void dropClaims() {}
-
-        @Override
-        public void closeGeneration(long index, long keepThrough, long logTimeS) {}
-
-        @Override
-        public void forget(long served, long logTimeS) {}
-
-        @Override
-        public void olderReleaseStoppedBy(long logTimeS) {}
-    }
 
     private final Set<String> madeToWait = new HashSet<>();
     private final ParkingRoom room =

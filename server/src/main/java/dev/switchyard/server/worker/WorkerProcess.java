@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One child JVM that runs one build. Any thread may call it, and none is ever blocked by the child. */
 public final class WorkerProcess implements Worker, AutoCloseable {
+    private static final double BUSY_SHARE = 0.1;
     private static final long ROOM_LOOK_NS = 2_000_000;
     /** A process that a signal ended has this status plus the signal's number. */
     private static final int SIGNALLED = 128;
@@ -115,6 +116,11 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     public void close(long attempt) {
         runs.remove(attempt);
         send(Kind.CLOSE, attempt, Bytes.EMPTY);
+    }
+
+    @Override
+    public boolean isBusy() {
+        return busyShare > BUSY_SHARE;
     }
 
     @Override

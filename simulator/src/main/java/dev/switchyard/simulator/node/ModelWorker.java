@@ -67,6 +67,11 @@ final class ModelWorker implements Worker {
     }
 
     @Override
+    public boolean isBusy() {
+        return false;
+    }
+
+    @Override
     public int maxUncreditedBytes() {
         return maxUncreditedBytes;
     }

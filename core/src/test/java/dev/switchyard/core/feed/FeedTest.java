@@ -1,0 +1,137 @@
+package dev.switchyard.core.feed;
+
+import static dev.switchyard.core.RandomEvents.KEY;
+import static dev.switchyard.core.RandomEvents.NOW_S;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.partition.Backfill;
+import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.NoIdentities;
+import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.Advance;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.worker.Task;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FeedTest {
+    private final PartitionState state = new PartitionState(
+            new Settings(List.of(60L), 900, 0, 2, 1, 1, 20), KEY, new NoIdentities(), Checkpoint.START);
+    private final Surroundings around = new Surroundings();
+    private final Feed feed = new Feed(around, around, new Task(Lane.owner("v1"), 0, 0, 1, null), around);
+    private final List<LogEntry> log = new ArrayList<>();
+    private final List<List<Long>> handedOver = new ArrayList<>();
+    private boolean busy;
+    private boolean room = true;
+
+    @BeforeEach
+    void start() {
+        feed.start(Checkpoint.START);
+        apply(new PartitionEntry.Barrier(0));
+    }
+
+    @Test
+    void entriesWaitForTheNextTick() {
+        applyBatch(null);
+        assertThat(handedOver).isEmpty();
+        applyTick();
+        assertThat(handedOver).containsExactly(List.of(0L, 1L, 2L));
+    }
+
+    @Test
+    void aBusyWorkerGetsEachEntryAtOnce() {
+        busy = true;
+        applyBatch(null);
+        applyBatch(null);
+        assertThat(handedOver).containsExactly(List.of(0L, 1L), List.of(2L));
+    }
+
+    @Test
+    void whatWasGatheredBeforeAWaitComesBeforeWhatIsReadAfterIt() {
+        room = false;
+        applyTick();
+        applyBatch(null);
+        assertThat(handedOver).isEmpty();
+        room = true;
+        applyBatch(null);
+        assertThat(handedOver).containsExactly(List.of(0L, 1L, 2L, 3L));
+    }
+
+    private void applyTick() {
+        applyBatch(new Advance(0, 0, List.of(Epoch.first("v1")), new long[] {NOW_S}));
+    }
+
+    private void applyBatch(@Nullable Advance advance) {
+        apply(new PartitionEntry.Batch(0, log.size() - 1, 0, 0, advance, List.of(), EventBlock.EMPTY, Backfill.NONE));
+    }
+
+    private void apply(PartitionEntry entry) {
+        LogEntry next = new LogEntry(log.size(), entry.encode());
+        long previousIndex = state.index();
+        log.add(next);
+        state.apply(next.index(), next.bytes());
+        feed.applied(previousIndex, next.index(), next.bytes());
+    }
+
+    private final class Surroundings implements Feed.Source, Worker, Feed.Sink {
+        @Override
+        public PartitionState state() {
+            return state;
+        }
+
+        @Override
+        public void onLoop(Runnable task) {
+            task.run();
+        }
+
+        @Override
+        public void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> found, Runnable failed) {
+            found.accept(List.copyOf(log.subList((int) fromIndex, log.size())));
+        }
+
+        @Override
+        public void open(Task task, Checkpoint from, RunListener listener) {}
+
+        @Override
+        public void feed(long attempt, List<LogEntry> entries) {
+            handedOver.add(entries.stream().map(LogEntry::index).toList());
+        }
+
+        @Override
+        public void mark(long attempt) {}
+
+        @Override
+        public void close(long attempt) {}
+
+        @Override
+        public boolean isBusy() {
+            return busy;
+        }
+
+        @Override
+        public int maxUncreditedBytes() {
+            return 1 << 20;
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return room;
+        }
+
+        @Override
+        public void committed(Commit chunk) {}
+
+        @Override
+        public void failed(WorkerReport.@Nullable Stuck stuck) {}
+    }
+}
