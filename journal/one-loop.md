@@ -70,6 +70,10 @@ decoding, and without the receiving end of a forward.
 On these machines the kernel and zlib alone take about the whole of the second target. On loopback, a write also pays for the receiver's
 TCP. The decoder could name each event's log, which should save half of those 45 ns; that was not built.
 
+With one huge tenant at 200,000/s, the ack p99 was about 70 ms once warm, and 142 ms in a fivefold burst. In a burst that met cold nodes it
+was 1.4 s. In that run the tenant's leader turned 27 runs away, and each 429 costs its sender a second. A gateway could try such runs again itself;
+that was not built.
+
 ## Tried and dropped
 
 - **No inlining of Netty's plumbing.** Its share of the optimizing compiler's time fell from 33% to 11%. But once warm, the threads that run
