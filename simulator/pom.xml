@@ -8,6 +8,10 @@
   </parent>
   <artifactId>switchyard-simulator</artifactId>
   <description>Seeded simulation of the core.</description>
+  <properties>
+    <!-- As in the script `simulate`. Seeds make short-lived garbage, and nothing here minds a pause. -->
+    <argLine>-XX:+UseParallelGC</argLine>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.switchyard</groupId>
