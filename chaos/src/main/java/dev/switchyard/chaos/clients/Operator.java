@@ -1,5 +1,6 @@
 package dev.switchyard.chaos.clients;
 
+import dev.switchyard.job.testing.JobPacker;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.Entry.Result;
@@ -183,6 +184,8 @@ final class Operator {
         Command.By by = random.nextBoolean() ? Command.By.BUCKETS : Command.By.TRAFFIC;
         return switch (random.nextInt(12)) {
             case 0, 1 -> new Command.Rollback();
+            // Unguarded: a guard would give a candidate that has buckets the base's scale, which the checks take as
+            // fixed.
             case 2 ->
                 Command.RampStart.of(candidate, STEPS, 3 * status.settings().smallestS(), true);
             case 3 -> new Command.Retire(any.name());
@@ -224,7 +227,7 @@ final class Operator {
     }
 
     private String uploadJar() {
-        Outcome upload = api().send("POST", "/v1/jars", "application/java-archive", FaultyJar.bytes(), Outcome.class);
+        Outcome upload = api().send("POST", "/v1/jars", "application/java-archive", JobPacker.pack(FaultyJob.class), Outcome.class);
         return upload.reply().path("sha256").asText();
     }
 
