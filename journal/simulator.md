@@ -144,5 +144,9 @@ Seeds 1 to 100,000 all passed at commit 8d40739, in 28.5 minutes on 8 threads (`
 commit has neither the delayed steps nor the ledger's memory limit. On two of that machine's cores, 1,000 seeds took 68
 and 77 s in two runs, and the case with 1,000 nodes and 400 partitions took 4 s.
 
+With guards, backfills, splits and the real feeding code, a seed costs about 0.4 CPU-seconds. On two cores of a busy machine,
+1,000 seeds took 217 s with G1, 186 s with the parallel collector, and 250 s with that and only the first compiler (one run each).
+The tests now use the parallel collector. A profile was flat: JSON took 15%, and nothing else over 3% by itself.
+
 A second run of 100,000 seeds, at 3538b9a, after the last changes to batching and to the ledger, had no failure. Nor had one at 6bb5587, with the faults
 that lose commits and apply logs late.

@@ -1,6 +1,5 @@
 package dev.switchyard.chaos.clients;
 
-import dev.switchyard.job.testing.JobPacker;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.Entry.Result;
@@ -10,6 +9,7 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Status;
+import dev.switchyard.job.testing.JobPacker;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -227,7 +227,8 @@ final class Operator {
     }
 
     private String uploadJar() {
-        Outcome upload = api().send("POST", "/v1/jars", "application/java-archive", JobPacker.pack(FaultyJob.class), Outcome.class);
+        Outcome upload = api().send(
+                        "POST", "/v1/jars", "application/java-archive", JobPacker.pack(FaultyJob.class), Outcome.class);
         return upload.reply().path("sha256").asText();
     }
 
