@@ -46,6 +46,9 @@ So a run cuts each block among more instances of the job while its thread is ove
 cutting by bucket would leave a huge tenant on one thread. Each commits its own rows, which the ledger adds up, so the number can change at any entry.
 A job of 15 µs an event then kept up in two runs that needed 2.7 cores between them, and cheap jobs cost the same as before.
 
+That broke a test of the guard. A job that needs ten threads now got eight, fell behind only slowly, and passed its shadow windows before 15 s of saturation
+had condemned it. It reached 50% and was rolled back. A plan now takes no step while the shadow is saturated.
+
 ## On a cluster
 
 `bench --rate 500000`, workers' CPU-s per million, one run each. The nodes cost 4 to 5 in the later runs.

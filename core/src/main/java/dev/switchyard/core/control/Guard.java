@@ -68,9 +68,14 @@ final class Guard {
         return reasons.stream().findFirst();
     }
 
-    /** Whether a worker is stuck just now, which will soon be a verdict. */
-    boolean suspicious() {
-        return nextSigns.keySet().stream().anyMatch(sign -> sign.startsWith("stuck "));
+    /** What is wrong with a worker just now, and will be a verdict if it lasts; null if nothing is. */
+    @Nullable
+    String suspicion() {
+        return shows("stuck ") ? "is failing" : shows("saturated ") ? "has no time to spare" : null;
+    }
+
+    private boolean shows(String kind) {
+        return nextSigns.keySet().stream().anyMatch(sign -> sign.startsWith(kind));
     }
 
     static Optional<LaneProgress> progress(LedgerSummary ledger, Lane lane) {

@@ -56,7 +56,8 @@ final class PlanDriver {
             return Optional.empty();
         }
         List<Comparison> trials = trials(ramp, plan, ledger);
-        waiting = guard.suspicious() ? "a worker of " + ramp.candidate() + " is failing" : laggard(ledger);
+        String suspicion = guard.suspicion();
+        waiting = suspicion != null ? "a worker of " + ramp.candidate() + " " + suspicion : laggard(ledger);
         if (waiting != null || !due(ramp, plan, trials)) {
             return Optional.empty();
         }

@@ -171,6 +171,21 @@ class PlanTest {
     }
 
     @Test
+    void aCandidateThatOnlyJustKeepsUpGetsNoTraffic() {
+        rig.done(PLAN);
+        rig.run(38); // The first step falls due before the verdict.
+        rig.worker = (node, ok) -> new WorkerReport(
+                ok.lane(),
+                ok.build(),
+                true,
+                null,
+                0,
+                List.of(),
+                ok.lane().version().equals("v2") ? 1 : 0);
+        assertThat(reasonAt(Phase.STOPPED)).contains("no time to spare");
+    }
+
+    @Test
     void deadMachinesAndASilentLedgerHoldThePlanButBlameNobody() {
         startAndReach(1);
         rig.down.add("n0");
