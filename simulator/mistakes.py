@@ -151,7 +151,7 @@ MISTAKES = {
         ("WindowBook", REVEAL, "each.reveal(committedS)"),
     ],
     "the root takes a repeated report's marks again": [
-        ("RootDesk", ".filter(mark -> mark.tickS() > knownS)", ""),
+        ("ShardReportMerger", ".filter(mark -> mark.tickS() > knownS)", ""),
     ],
     "the root compares a shadow without one shard's part": [
         ("Shadows", "comparison.parts.size() == settings.ledgerShards()", "!comparison.parts.isEmpty()"),
@@ -230,7 +230,7 @@ MISTAKES = {
         ("Admission", "advance.epochs().forEach(epoch -> partitioner = partitioner.withLogs(epoch.logCount(settings)));", ""),
     ],
     "a version retires by log time alone": [
-        ("Tenure", "if (ledger == null ||", "if (endsAtS > 0) { return null; } if (ledger == null ||"),
+        ("RetirementCheck", "if (ledger == null ||", "if (endsAtS > 0) { return null; } if (ledger == null ||"),
     ],
 }
 

@@ -25,9 +25,9 @@ public final class Pipe {
     private static final Kind[] KINDS = Kind.values();
 
     public enum Kind {
-        /** To the worker, first: a {@link Bodies.Setup}. */
+        /** To the worker, first: a {@link WorkerMessages.Setup}. */
         SETUP,
-        /** To the worker: an {@link Bodies.Open}. */
+        /** To the worker: an {@link WorkerMessages.Open}. */
         OPEN,
         /** To the worker: the log entry whose index is the message's number. */
         ENTRY,

@@ -46,7 +46,7 @@ final class Runner implements Runnable {
         }
     }
 
-    private final Bodies.Setup setup;
+    private final WorkerMessages.Setup setup;
     private final JobLoader jobs;
     private final AtomicInteger allRuns;
     private final JobThreads threads;
@@ -66,7 +66,7 @@ final class Runner implements Runnable {
     private int stillFor;
 
     /** @param allRuns counts the runs of all the worker's threads */
-    Runner(Bodies.Setup setup, JobLoader jobs, AtomicInteger allRuns, Consumer<Message> out) {
+    Runner(WorkerMessages.Setup setup, JobLoader jobs, AtomicInteger allRuns, Consumer<Message> out) {
         this.setup = setup;
         this.jobs = jobs;
         this.allRuns = allRuns;
@@ -98,7 +98,7 @@ final class Runner implements Runnable {
 
     private void take(Message message) {
         switch (message.kind()) {
-            case OPEN -> open(Bodies.Open.decode(message.body()));
+            case OPEN -> open(WorkerMessages.Open.decode(message.body()));
             case ENTRY -> apply(message);
             case MARK -> out.accept(message);
             case CLOSE -> end(message.attempt());
@@ -106,7 +106,7 @@ final class Runner implements Runnable {
         }
     }
 
-    private void open(Bodies.Open open) {
+    private void open(WorkerMessages.Open open) {
         Task task = open.task();
         Consumer<Commit> commits = commit -> {
             jobs.requireNoLateUse();
@@ -176,7 +176,7 @@ final class Runner implements Runnable {
     }
 
     private void send(Run run, WorkerReport.Stuck stuck) {
-        out.accept(new Message(Kind.STUCK, run.task.attempt(), 0, Bodies.encode(stuck)));
+        out.accept(new Message(Kind.STUCK, run.task.attempt(), 0, WorkerMessages.encode(stuck)));
     }
 
     private synchronized void setBusy(boolean nowBusy) {

@@ -95,10 +95,10 @@ public final class WorkerMain {
     }
 
     private void load(Bytes body) {
-        Bodies.Setup setup;
+        WorkerMessages.Setup setup;
         JobLoader jobs;
         try {
-            setup = Bodies.Setup.decode(body);
+            setup = WorkerMessages.Setup.decode(body);
             jobs = new JobLoader(setup.jar(), setup.build().settings());
             jobs.create();
         } catch (Throwable e) {

@@ -17,10 +17,10 @@ final class BuildWatch {
     private static final long LOAD_LIMIT_MS = 40_000;
 
     private final ControlState state;
-    private final Census census;
+    private final NodeReports census;
     private final Map<String, Long> sinceMs = new HashMap<>();
 
-    BuildWatch(ControlState state, Census census) {
+    BuildWatch(ControlState state, NodeReports census) {
         this.state = state;
         this.census = census;
     }
@@ -76,7 +76,7 @@ final class BuildWatch {
     }
 
     /** A node that is catching up starts its workers afterwards, and must not delay a fix meanwhile. */
-    private List<Census.Heard> atWork(long nowMs) {
+    private List<NodeReports.Heard> atWork(long nowMs) {
         return census.allUp(nowMs).stream()
                 .filter(node -> !Heartbeat.onlyCatchesUp(
                         node.beat().member().name(), node.beat().replicas()))

@@ -18,7 +18,7 @@ final class CommandDesk {
     private static final long WORKERS_LIMIT_MS = Build.HANDOVER_MS + 5_000;
 
     private final ControlState state;
-    private final Census census;
+    private final NodeReports census;
     private final BuildWatch builds;
     private final Log log;
     private final Function<Request, Change.Order> prepare;
@@ -44,7 +44,7 @@ final class CommandDesk {
 
     CommandDesk(
             ControlState state,
-            Census census,
+            NodeReports census,
             BuildWatch builds,
             Log log,
             Function<Request, Change.Order> prepare,
@@ -127,7 +127,7 @@ final class CommandDesk {
         if (kind instanceof Command.CreateToken || kind instanceof Command.RevokeToken) {
             boolean everywhere = census.complete(state.roster, nowMs)
                     && census.allUp(nowMs).stream().allMatch(node -> node.beat().configRevision() >= command.revision);
-            return everywhere || nowMs - command.sinceMs > 2 * Census.DOWN_AFTER_MS ? outcome : null;
+            return everywhere || nowMs - command.sinceMs > 2 * NodeReports.DOWN_AFTER_MS ? outcome : null;
         }
         if (!(kind instanceof Command.Deploy || kind instanceof Command.Patch)) {
             return outcome;

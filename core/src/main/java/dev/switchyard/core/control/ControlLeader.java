@@ -38,14 +38,14 @@ public final class ControlLeader {
     private final ControlState state;
     private final ClusterClock clock;
     private final Log log;
-    private final Census census;
+    private final NodeReports census;
     private final BuildWatch builds;
     private final PlanDriver driver;
     private final RepairDriver repairs;
     private final CommandDesk desk;
     private final Change.Barrier barrier;
     private final Map<String, Member> joining = new TreeMap<>();
-    private final Map<String, List<Errand>> errands = new HashMap<>();
+    private final Map<String, List<ReplicaInstruction>> errands = new HashMap<>();
     private @Nullable Map<String, List<GroupId>> heirs;
     private @Nullable LedgerSummary ledger;
     private long ledgerAtMs;
@@ -65,7 +65,7 @@ public final class ControlLeader {
         this.log = log;
         this.nowMs = nowMs;
         barrier = new Change.Barrier(nowMs);
-        census = new Census(nowMs);
+        census = new NodeReports(nowMs);
         builds = new BuildWatch(state, census);
         driver = new PlanDriver(state, census);
         repairs = new RepairDriver(state, builds);
@@ -112,7 +112,7 @@ public final class ControlLeader {
         if (seat == null || !seat.member().equals(member)) {
             if (seat != null
                     && !seat.member().peerAddress().equals(member.peerAddress())
-                    && census.silentMs(member.name(), receivedMs) < Census.DOWN_AFTER_MS) {
+                    && census.silentMs(member.name(), receivedMs) < NodeReports.DOWN_AFTER_MS) {
                 return "a node named " + member.name() + " runs at "
                         + seat.member().peerAddress() + "; pick another name";
             }
@@ -134,7 +134,7 @@ public final class ControlLeader {
     }
 
     /** What a node should now do for the groups that it leads. Each is handed out once. */
-    public List<Errand> takeErrands(String node) {
+    public List<ReplicaInstruction> takeErrands(String node) {
         return Objects.requireNonNullElse(errands.remove(node), List.of());
     }
 
@@ -283,7 +283,7 @@ public final class ControlLeader {
             // A move that was given up halfway leaves a fourth replica.
             if (state.roster.moves().containsKey(group) || lead.status().nodes().size() > Placement.REPLICAS) {
                 errands.computeIfAbsent(lead.node(), node -> new ArrayList<>())
-                        .add(new Errand(group, state.roster.goalOf(group), null));
+                        .add(new ReplicaInstruction(group, state.roster.goalOf(group), null));
             }
         });
     }
@@ -303,10 +303,10 @@ public final class ControlLeader {
                     RampRules.percentSoFar(state.config),
                     Objects.requireNonNullElse(recent, new long[Partitioner.BUCKETS]));
         } else if (request.command() instanceof Command.Retire retire) {
-            objection = Tenure.objection(state.timeline, retire.version(), state.settings, recentLedger());
+            objection = RetirementCheck.objection(state.timeline, retire.version(), state.settings, recentLedger());
             objection = objection != null
                     ? objection
-                    : Tenure.duty(state.timeline, retire.version(), state.settings, recentLedger());
+                    : RetirementCheck.duty(state.timeline, retire.version(), state.settings, recentLedger());
         } else if (request.command() instanceof Command.RemoveNode remove && census.up(remove.node(), nowMs) != null) {
             objection = remove.node() + " is running and would join again; stop it first";
         } else if (request.command() instanceof Command.ConfirmTime confirmed) {

@@ -32,7 +32,7 @@ final class Guard {
     private static final int MAX_CRASHES = 1;
 
     private final ControlState state;
-    private final Census census;
+    private final NodeReports census;
     private final Map<String, Integer> crashesAtFirst = new HashMap<>();
     private Map<String, Sign> signs = new HashMap<>();
     private Map<String, Sign> nextSigns = new HashMap<>();
@@ -40,7 +40,7 @@ final class Guard {
     /** Something that has been so at every look since a time, and how large it was then. */
     private record Sign(long sinceMs, long size) {}
 
-    Guard(ControlState state, Census census) {
+    Guard(ControlState state, NodeReports census) {
         this.state = state;
         this.census = census;
     }
@@ -53,13 +53,13 @@ final class Guard {
         if (ledger != null) {
             difference(ramp, plan, ledger).ifPresent(reasons::add);
         }
-        Map<GroupId, Census.Lead> leaders = census.leaders(nowMs);
+        Map<GroupId, NodeReports.Lead> leaders = census.leaders(nowMs);
         for (Lane lane : List.of(Lane.shadowOf(ramp.candidate()), Lane.owner(ramp.candidate()))) {
-            for (Census.Heard node : census.allUp(nowMs)) {
+            for (NodeReports.Heard node : census.allUp(nowMs)) {
                 failure(ramp, lane, node.beat().member().name(), nowMs).ifPresent(reasons::add);
             }
             for (int partition = 0; ledger != null && partition < ledger.logs(); partition++) {
-                Census.Lead lead = leaders.get(GroupId.partition(partition));
+                NodeReports.Lead lead = leaders.get(GroupId.partition(partition));
                 if (lead != null) {
                     lag(ramp, lane, partition, lead, ledger, nowMs).ifPresent(reasons::add);
                 }
@@ -145,7 +145,7 @@ final class Guard {
     }
 
     private Optional<String> lag(
-            Ramp ramp, Lane lane, int partition, Census.Lead lead, LedgerSummary ledger, long nowMs) {
+            Ramp ramp, Lane lane, int partition, NodeReports.Lead lead, LedgerSummary ledger, long nowMs) {
         String place =
                 lane + " " + partition + " " + lead.node() + " " + lead.status().term();
         boolean settled = lasted("led " + place, 0, nowMs) >= SETTLE_MS;

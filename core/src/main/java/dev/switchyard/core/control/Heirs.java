@@ -17,11 +17,11 @@ final class Heirs {
     private static final double LEAST_CPU = 0.2;
 
     private final Roster roster;
-    private final Census census;
+    private final NodeReports census;
     private final long nowMs;
     private final Map<String, List<GroupId>> led = new TreeMap<>();
 
-    Heirs(Roster roster, Census census, long nowMs) {
+    Heirs(Roster roster, NodeReports census, long nowMs) {
         this.roster = roster;
         this.census = census;
         this.nowMs = nowMs;

@@ -33,16 +33,16 @@ final class LeaderBalancer {
     private static final long YOUNG_MS = 120_000;
 
     private final Roster roster;
-    private final Census census;
+    private final NodeReports census;
     private final long nowMs;
-    private final Map<GroupId, Census.Lead> leaders;
+    private final Map<GroupId, NodeReports.Lead> leaders;
     private final Map<String, Integer> load = new HashMap<>();
 
     private final Map<String, Integer> handed = new HashMap<>();
     private final boolean calm;
     private final boolean failingOver;
 
-    LeaderBalancer(Settings settings, long logTimeS, Roster roster, Census census, long nowMs) {
+    LeaderBalancer(Settings settings, long logTimeS, Roster roster, NodeReports census, long nowMs) {
         leaders = new TreeMap<>(census.leaders(nowMs));
         long untilCloseS = settings.smallestS() - Math.floorMod(logTimeS - settings.graceS(), settings.smallestS());
         calm = logTimeS % settings.flushS() <= MOST_REPLAY_S
@@ -63,13 +63,13 @@ final class LeaderBalancer {
     }
 
     /** By the node that leads now. */
-    Map<String, List<Errand>> plan() {
-        Map<String, List<Errand>> errands = new TreeMap<>();
+    Map<String, List<ReplicaInstruction>> plan() {
+        Map<String, List<ReplicaInstruction>> errands = new TreeMap<>();
         leaders.forEach((group, lead) -> {
-            List<Errand> ofNode = errands.computeIfAbsent(lead.node(), node -> new ArrayList<>());
+            List<ReplicaInstruction> ofNode = errands.computeIfAbsent(lead.node(), node -> new ArrayList<>());
             if (ofNode.size() < HANDOVERS_FROM_A_NODE && !roster.moves().containsKey(group)) {
                 heir(group, lead.node(), ofNode.size()).ifPresent(to -> {
-                    ofNode.add(new Errand(group, null, to));
+                    ofNode.add(new ReplicaInstruction(group, null, to));
                     handed.merge(to, 1, Integer::sum);
                     load.merge(to, weight(group), Integer::sum);
                     load.merge(lead.node(), -weight(group), Integer::sum);
@@ -138,7 +138,7 @@ final class LeaderBalancer {
     }
 
     private boolean leads(String node, GroupId group) {
-        Census.Lead lead = leaders.get(group);
+        NodeReports.Lead lead = leaders.get(group);
         return lead != null && lead.node().equals(node);
     }
 

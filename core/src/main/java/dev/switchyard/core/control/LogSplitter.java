@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** Doubles the logs whenever that leaves a node no more of them than it had at the founding. */
-record LogSplitter(Charter charter, ControlState state, Census census, long nowMs) {
+record LogSplitter(Charter charter, ControlState state, NodeReports census, long nowMs) {
     /** By then new nodes have been given replicas, which leaves the old ones room for the split. */
     private static final long STEADY_MS = 2 * ReplicaBalancer.STEADY_MS;
     /** After this, a replica that is still missing is rebuilt from the others, as after the loss of a disk. */
@@ -43,7 +43,7 @@ record LogSplitter(Charter charter, ControlState state, Census census, long nowM
 
     /** The end of the births, once each new log has been founded for good. */
     Optional<Change> born(Births births) {
-        Map<GroupId, Census.Lead> leaders = census.leaders(nowMs);
+        Map<GroupId, NodeReports.Lead> leaders = census.leaders(nowMs);
         boolean late = state.timeS() - births.count().sinceS() > BIRTH_PATIENCE_S;
         boolean done = state.roster.placement().keySet().stream()
                 .filter(births::includes)

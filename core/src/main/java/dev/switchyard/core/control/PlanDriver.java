@@ -16,12 +16,12 @@ final class PlanDriver {
     private static final int QUIET_WINDOWS = 2 * Plan.TRIAL_WINDOWS;
 
     private final ControlState state;
-    private final Census census;
+    private final NodeReports census;
     private Guard guard;
     private String guarded = "";
     private @Nullable String waiting;
 
-    PlanDriver(ControlState state, Census census) {
+    PlanDriver(ControlState state, NodeReports census) {
         this.state = state;
         this.census = census;
         guard = new Guard(state, census);

@@ -23,9 +23,9 @@ final class ReplicaBalancer {
     static final long STEADY_MS = 5000;
 
     private final Roster roster;
-    private final Census census;
+    private final NodeReports census;
     private final long nowMs;
-    private final Map<GroupId, Census.Lead> leaders;
+    private final Map<GroupId, NodeReports.Lead> leaders;
     private final Map<String, Integer> load = new HashMap<>();
     private final Map<String, Integer> incoming = new HashMap<>();
     private final List<Member> takers;
@@ -34,7 +34,7 @@ final class ReplicaBalancer {
 
     private int searchesLeft;
 
-    ReplicaBalancer(Roster roster, Census census, long nowMs) {
+    ReplicaBalancer(Roster roster, NodeReports census, long nowMs) {
         this.roster = roster;
         this.census = census;
         this.nowMs = nowMs;
@@ -49,8 +49,8 @@ final class ReplicaBalancer {
         }
     }
 
-    static boolean takesWork(Roster roster, Census census, String node, long nowMs) {
-        Census.Heard heard = census.up(node, nowMs);
+    static boolean takesWork(Roster roster, NodeReports census, String node, long nowMs) {
+        NodeReports.Heard heard = census.up(node, nowMs);
         return heard != null
                 && nowMs - heard.upSinceMs() >= STEADY_MS
                 && !roster.draining(node)

@@ -35,7 +35,7 @@ public record StatusReport(
         Timeline timeline,
         Config config,
         Roster roster,
-        Census census,
+        NodeReports census,
         @Nullable LedgerSummary ledger,
         long clockOffsetMs,
         @Nullable ClockTrouble clockTrouble,
@@ -50,7 +50,7 @@ public record StatusReport(
      * @param waiting what holds the plan back
      */
     public Status status(long askedMs, @Nullable String waiting, @Nullable String degraded) {
-        Map<GroupId, Census.Lead> leaders = census.leaders(nowMs);
+        Map<GroupId, NodeReports.Lead> leaders = census.leaders(nowMs);
         List<Status.Group> groups = roster.placement().keySet().stream()
                 .map(group -> group(group, leaders.get(group)))
                 .toList();
@@ -143,8 +143,8 @@ public record StatusReport(
             return new Status.Version(name, state, percent, 0, version.build(), null);
         }
         int buckets = timeline.routing().newest().buckets(Lane.owner(name)).size();
-        if (buckets == 0 && Tenure.objection(timeline, name, charter.settings(), ledger) != null) {
-            Instant until = Words.time(Tenure.endsAtS(timeline, name, charter.settings()));
+        if (buckets == 0 && RetirementCheck.objection(timeline, name, charter.settings(), ledger) != null) {
+            Instant until = Words.time(RetirementCheck.endsAtS(timeline, name, charter.settings()));
             return new Status.Version(name, VersionState.DRAINING, percent, 0, version.build(), until);
         }
         return new Status.Version(
@@ -182,7 +182,7 @@ public record StatusReport(
 
     private List<Status.Stuck> stuck() {
         List<Status.Stuck> stuck = new ArrayList<>();
-        for (Census.Heard node : census.allUp(nowMs)) {
+        for (NodeReports.Heard node : census.allUp(nowMs)) {
             for (WorkerReport worker : node.beat().workers()) {
                 Lane lane = worker.lane();
                 worker.stuck()
@@ -259,7 +259,7 @@ public record StatusReport(
         List<Status.Node> nodes = new ArrayList<>();
         for (Member member : roster.members()) {
             String name = member.name();
-            Census.Heard heard = census.up(name, nowMs);
+            NodeReports.Heard heard = census.up(name, nowMs);
             nodes.add(new Status.Node(
                     name,
                     member.host(),
@@ -303,7 +303,7 @@ public record StatusReport(
         return worker.crashes() >= MANY_CRASHES ? "its worker keeps dying; see the node's log" : null;
     }
 
-    private Status.Group group(GroupId group, Census.@Nullable Lead lead) {
+    private Status.Group group(GroupId group, NodeReports.@Nullable Lead lead) {
         List<Status.ReplicaHealth> replicas = new ArrayList<>();
         for (String node : roster.nodesOf(group)) {
             ReplicaStatus status = census.replica(group, node, nowMs);
@@ -325,7 +325,7 @@ public record StatusReport(
 
     private List<Status.Waiting> waiting() {
         List<Status.Waiting> waiting = new ArrayList<>();
-        for (Census.Heard heard : census.allUp(nowMs)) {
+        for (NodeReports.Heard heard : census.allUp(nowMs)) {
             String node = heard.beat().member().name();
             heard.beat().replicas().stream()
                     .filter(replica -> !replica.waitingFor().isEmpty())

@@ -28,10 +28,10 @@ public final class LedgerReads {
     private final Settings settings;
     private final Progress progress;
     private final WindowBook book;
-    private final Archive archive;
+    private final SealedHistory archive;
     private final Restoration restoration;
     private final Shadows shadows;
-    private final RootDesk rootDesk;
+    private final ShardReportMerger rootDesk;
     private final Guarding guarding;
     private final long ignoredCommits;
     private final long refusedCommits;
@@ -41,10 +41,10 @@ public final class LedgerReads {
             Settings settings,
             Progress progress,
             WindowBook book,
-            Archive archive,
+            SealedHistory archive,
             Restoration restoration,
             Shadows shadows,
-            RootDesk rootDesk,
+            ShardReportMerger rootDesk,
             Guarding guarding,
             long ignoredCommits,
             long refusedCommits,
@@ -102,7 +102,7 @@ public final class LedgerReads {
     }
 
     /** The root's answer to a shard. */
-    public Standing standing(int shard) {
+    public ShardReportReply standing(int shard) {
         return rootDesk.standing(shard);
     }
 

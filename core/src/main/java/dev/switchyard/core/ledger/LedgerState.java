@@ -39,12 +39,12 @@ public final class LedgerState {
 
     private final RowSpace space;
     private final Progress progress;
-    private final Archive archive;
+    private final SealedHistory archive;
     private final Restoration restoration;
     private final WindowBook book;
     private final Shadows shadows;
     private final Guarding guarding;
-    private final RootDesk rootDesk;
+    private final ShardReportMerger rootDesk;
     private final Consumer<String> alarm;
     private @Nullable LedgerLeader leader;
     private long ignoredCommits;
@@ -68,12 +68,12 @@ public final class LedgerState {
         this.settings = settings;
         this.alarm = alarm;
         progress = new Progress(settings, group);
-        archive = new Archive(sealed);
+        archive = new SealedHistory(sealed);
         restoration = new Restoration(settings, progress, awaitsRestore);
         book = new WindowBook(settings, progress, archive, restoration, space);
         shadows = new Shadows(settings, progress.isRoot(), space);
         guarding = new Guarding(settings, progress, space, book);
-        rootDesk = new RootDesk(progress, book, shadows, archive, guarding);
+        rootDesk = new ShardReportMerger(progress, book, shadows, archive, guarding);
     }
 
     /** Rows go to files to stay within it. If even their indexes pass it, {@link Cursors#toFeed} holds workers back. Replicas need not agree on it. */

@@ -95,7 +95,7 @@ final class Restoration {
         return wanted ? progress.firstTickS() << POSITION_SHIFT : 0;
     }
 
-    void take(RestoreSlice slice, Archive archive) {
+    void take(RestoreSlice slice, SealedHistory archive) {
         refusal = objection(slice);
         if (refusal != null) {
             return;
@@ -129,7 +129,7 @@ final class Restoration {
     }
 
     /** Of a backup from after a jump of the clocks, only what real time had sealed by this cluster's founding is taken. */
-    private void store(BackupRecord record, boolean clocksJumped, Archive archive) {
+    private void store(BackupRecord record, boolean clocksJumped, SealedHistory archive) {
         if (record instanceof Start start) {
             check(start, clocksJumped);
         } else if (record instanceof Sealed sealed

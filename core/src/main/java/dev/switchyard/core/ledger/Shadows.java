@@ -35,8 +35,8 @@ final class Shadows {
             SpillTable owners,
             SpillTable shadow,
             Map<Integer, Comparison> parts) {
-        Standing.Awaited name() {
-            return new Standing.Awaited(window, lane.version());
+        ShardReportReply.Awaited name() {
+            return new ShardReportReply.Awaited(window, lane.version());
         }
 
         void discard() {
@@ -98,11 +98,11 @@ final class Shadows {
 
     void addPart(int shard, Comparison part) {
         pending.stream()
-                .filter(each -> each.name().equals(new Standing.Awaited(part.window(), part.version())))
+                .filter(each -> each.name().equals(new ShardReportReply.Awaited(part.window(), part.version())))
                 .forEach(each -> each.parts.put(shard, part));
     }
 
-    List<Standing.Awaited> awaitedFrom(int shard) {
+    List<ShardReportReply.Awaited> awaitedFrom(int shard) {
         return pending.stream()
                 .filter(each -> !each.parts.containsKey(shard))
                 .map(Pending::name)

@@ -2,7 +2,7 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.ShardReport.LaneReport;
 import dev.switchyard.core.ledger.ShardReport.Mark;
-import dev.switchyard.core.ledger.Standing.LaneStanding;
+import dev.switchyard.core.ledger.ShardReportReply.LaneStanding;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -14,15 +14,15 @@ record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows,
     private static final int MAX_COMPARISONS = 2;
 
     /** Whether some window may be waiting for this shard's report. */
-    boolean isAheadOf(Standing root) {
+    boolean isAheadOf(ShardReportReply root) {
         return root.lanes().stream()
                 .filter(this::isNeeded)
                 .anyMatch(known -> progress.cursors(known.lane()).lowestS(shard) > known.shardS());
     }
 
-    ShardReport report(Standing root, LedgerVitals vitals) {
+    ShardReport report(ShardReportReply root, LedgerVitals vitals) {
         List<Comparison> awaited = shadows.comparisons().stream()
-                .filter(each -> root.awaited().contains(new Standing.Awaited(each.window(), each.version())))
+                .filter(each -> root.awaited().contains(new ShardReportReply.Awaited(each.window(), each.version())))
                 .limit(MAX_COMPARISONS)
                 .toList();
         List<LaneReport> lanes =

@@ -16,13 +16,13 @@ public final class ShardReporter {
     /** Calls back exactly once, on the shard's thread. */
     @FunctionalInterface
     public interface Root {
-        void offer(ShardReport report, Consumer<Standing> answered, Runnable failed);
+        void offer(ShardReport report, Consumer<ShardReportReply> answered, Runnable failed);
     }
 
     private final LedgerState state;
     private final LedgerLeader leader;
     private final Root root;
-    private Standing standing = Standing.UNKNOWN;
+    private ShardReportReply standing = ShardReportReply.UNKNOWN;
     private boolean sending;
     private boolean failing;
     private long sentMs = Long.MIN_VALUE / 2;
@@ -49,7 +49,7 @@ public final class ShardReporter {
         }
     }
 
-    private void answered(Standing newest) {
+    private void answered(ShardReportReply newest) {
         sending = false;
         failing = false;
         standing = newest;

@@ -37,7 +37,7 @@ final class WindowBook {
 
     private final Settings settings;
     private final Progress progress;
-    private final Archive archive;
+    private final SealedHistory archive;
     private final Restoration restoration;
     private final RowSpace space;
     private final TreeMap<Window, LiveWindow> live = new TreeMap<>();
@@ -46,7 +46,7 @@ final class WindowBook {
 
     private long position;
 
-    WindowBook(Settings settings, Progress progress, Archive archive, Restoration restoration, RowSpace space) {
+    WindowBook(Settings settings, Progress progress, SealedHistory archive, Restoration restoration, RowSpace space) {
         this.space = space;
         this.settings = settings;
         this.progress = progress;

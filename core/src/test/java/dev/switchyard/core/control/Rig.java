@@ -239,7 +239,7 @@ final class Rig {
                                 certificates.get(name),
                                 0),
                         nowMs);
-                for (Errand errand : leader.takeErrands(name)) {
+                for (ReplicaInstruction errand : leader.takeErrands(name)) {
                     replicas.compute(
                             errand.group(), (group, holders) -> Objects.requireNonNullElse(errand.moveTo(), holders));
                     leaders.compute(

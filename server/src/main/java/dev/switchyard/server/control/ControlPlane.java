@@ -65,7 +65,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private final ScheduledExecutorService disk = Loops.start("control-disk");
     private final ViewCopy copy;
     private final NodeClock clock;
-    private final Steward steward;
+    private final LocalReplicas steward;
     private final Poller poller;
     private final Jars jars;
     private volatile @Nullable ControlReplica replica;
@@ -93,7 +93,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         folder = new ControlFolder(config);
         copy = new ViewCopy(config.charter(), folder.view(), disk);
         clock = new NodeClock(folder.witness(), wallMs, disk);
-        steward = new Steward(config, copy, clock, workers, vitals);
+        steward = new LocalReplicas(config, copy, clock, workers, vitals);
         poller = new Poller(config, rpc, copy, steward, clock);
         jars = new Jars(folder.jars(), config.charter().firstJob(), caller, disk);
         register(peers);
@@ -301,11 +301,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         peers.register(Methods.GET_CHUNK, body -> term().getChunk(body));
     }
 
-    private Term term() {
+    private ControlLeaderHost term() {
         ControlReplica local = replica;
-        Term term = local == null ? null : local.term();
+        ControlLeaderHost term = local == null ? null : local.term();
         if (term == null) {
-            throw Term.notLeader();
+            throw ControlLeaderHost.notLeader();
         }
         return term;
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs {@link ControlState} on a replica's log, and a {@link Term} while the replica leads. Its monitor guards both. */
+/** Runs {@link ControlState} on a replica's log, and a {@link ControlLeaderHost} while the replica leads. Its monitor guards both. */
 final class ControlReplica implements ReplicatedMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ControlReplica.class);
     private static final String STATE_FILE = "control.state";
@@ -32,7 +32,7 @@ final class ControlReplica implements ReplicatedMachine {
     private final ChunkShelf shelf;
     private final ClusterClock clock = new ClusterClock();
     private ControlState state;
-    private volatile @Nullable Term term;
+    private volatile @Nullable ControlLeaderHost term;
     private long trimmedIndex;
     private long untrimmedBytes;
 
@@ -45,7 +45,7 @@ final class ControlReplica implements ReplicatedMachine {
     }
 
     @Nullable
-    Term term() {
+    ControlLeaderHost term() {
         return term;
     }
 
@@ -74,7 +74,7 @@ final class ControlReplica implements ReplicatedMachine {
             onDisk(() -> shelf.put(chunk, in.getRest()));
         }
         state.apply(change);
-        Term leading = term;
+        ControlLeaderHost leading = term;
         if (leading != null) {
             leading.applied(change);
         } else if (change instanceof Change.Tick) {
@@ -93,11 +93,11 @@ final class ControlReplica implements ReplicatedMachine {
 
     @Override
     public synchronized void leading(boolean leading) {
-        Term ended = term;
+        ControlLeaderHost ended = term;
         if (ended != null) {
             ended.close();
         }
-        term = leading ? new Term(this, charter, state, clock, replica, ledger, shelf) : null;
+        term = leading ? new ControlLeaderHost(this, charter, state, clock, replica, ledger, shelf) : null;
     }
 
     @Override

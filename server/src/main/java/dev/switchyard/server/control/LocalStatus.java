@@ -1,7 +1,7 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Census;
 import dev.switchyard.core.control.Heartbeat;
+import dev.switchyard.core.control.NodeReports;
 import dev.switchyard.core.control.Status;
 import dev.switchyard.core.control.StatusReport;
 import dev.switchyard.protocol.Bytes;
@@ -19,7 +19,7 @@ final class LocalStatus {
 
     static CompletableFuture<Status> gather(NodeConfig config, View view, Heartbeat own, Rpc rpc) {
         long askedMs = Loops.nowMs();
-        Census census = new Census(askedMs);
+        NodeReports census = new NodeReports(askedMs);
         census.hear(own, askedMs);
         CompletableFuture<?>[] reports = view.roster().members().stream()
                 .map(member -> rpc.call(member.peerAddress(), Methods.REPORT, REPORT_TIMEOUT, Bytes.EMPTY)

@@ -1,8 +1,8 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.ClockNews;
-import dev.switchyard.core.control.Errand;
 import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.ReplicaInstruction;
 import dev.switchyard.core.control.Roster;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -43,7 +43,7 @@ final class Poller implements AutoCloseable {
     private final NodeConfig config;
     private final Rpc rpc;
     private final ViewCopy copy;
-    private final Steward steward;
+    private final LocalReplicas steward;
     private final NodeClock clock;
     private final ScheduledExecutorService loop = Loops.start("control-poller");
     private final Set<String> polling = new HashSet<>();
@@ -54,7 +54,7 @@ final class Poller implements AutoCloseable {
     private long searchAtMs;
     private long peekAtMs;
 
-    Poller(NodeConfig config, Rpc rpc, ViewCopy copy, Steward steward, NodeClock clock) {
+    Poller(NodeConfig config, Rpc rpc, ViewCopy copy, LocalReplicas steward, NodeClock clock) {
         this.config = config;
         this.rpc = rpc;
         this.copy = copy;
@@ -149,7 +149,7 @@ final class Poller implements AutoCloseable {
         if (address.equals(leader)) {
             clock.hear(news);
             poll(address);
-            steward.run(List.of(in.getJson(Errand[].class)));
+            steward.run(List.of(in.getJson(ReplicaInstruction[].class)));
             fullNodes = Set.of(in.getJson(String[].class));
             if (in.hasMore()) {
                 steward.nameHeir(Set.of(in.getJson(GroupId[].class)));

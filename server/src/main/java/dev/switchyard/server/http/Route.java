@@ -18,7 +18,7 @@ public record Route(
         Access access,
         List<String> query,
         int maxBodyBytes,
-        Bodies bodies,
+        WorkerMessages bodies,
         Handler handler) {
     /** Nearly every request is for this one, so the port treats it apart. */
     public static final String EVENTS_PATH = "/v1/events";
@@ -36,9 +36,9 @@ public record Route(
     }
 
     /** The memory for requests that are arriving or unanswered. */
-    public record Bodies(ByteBudget bytes, Runnable whenFull) {
-        static Bodies of(long bytes) {
-            return new Bodies(new ByteBudget(bytes), () -> {});
+    public record WorkerMessages(ByteBudget bytes, Runnable whenFull) {
+        static WorkerMessages of(long bytes) {
+            return new WorkerMessages(new ByteBudget(bytes), () -> {});
         }
 
         public void takeOrRefuse(long more) {
@@ -50,11 +50,12 @@ public record Route(
     }
 
     public static Route get(String path, Access access, Handler handler) {
-        return new Route("GET", path, access, List.of(), 0, Bodies.of(0), handler);
+        return new Route("GET", path, access, List.of(), 0, WorkerMessages.of(0), handler);
     }
 
     public static Route post(String path, Access access, Handler handler) {
-        return new Route("POST", path, access, List.of(), SMALL_BODY_BYTES, Bodies.of(16L * SMALL_BODY_BYTES), handler);
+        return new Route(
+                "POST", path, access, List.of(), SMALL_BODY_BYTES, WorkerMessages.of(16L * SMALL_BODY_BYTES), handler);
     }
 
     public Route withQuery(String... names) {
@@ -62,10 +63,10 @@ public record Route(
     }
 
     public Route withBody(int maxBytes, long maxInFlightBytes) {
-        return withBody(maxBytes, Bodies.of(maxInFlightBytes));
+        return withBody(maxBytes, WorkerMessages.of(maxInFlightBytes));
     }
 
-    public Route withBody(int maxBytes, Bodies room) {
+    public Route withBody(int maxBytes, WorkerMessages room) {
         return new Route(method, path, access, query, maxBytes, room, handler);
     }
 }

@@ -7,8 +7,8 @@ import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.ReadBarrier;
 import dev.switchyard.core.ledger.RowSpace;
 import dev.switchyard.core.ledger.ShardReport;
+import dev.switchyard.core.ledger.ShardReportReply;
 import dev.switchyard.core.ledger.ShardReporter;
-import dev.switchyard.core.ledger.Standing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
@@ -171,7 +171,7 @@ final class LedgerMachine implements ReplicatedMachine {
         });
     }
 
-    private void report(ShardReport report, Consumer<Standing> answered, Runnable failed) {
+    private void report(ShardReport report, Consumer<ShardReportReply> answered, Runnable failed) {
         node.root
                 .report(report)
                 .whenCompleteAsync(

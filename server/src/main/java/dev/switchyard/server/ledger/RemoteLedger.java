@@ -5,7 +5,7 @@ import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.LedgerSummary;
 import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.ShardReport;
-import dev.switchyard.core.ledger.Standing;
+import dev.switchyard.core.ledger.ShardReportReply;
 import dev.switchyard.core.ledger.WindowHeader;
 import dev.switchyard.core.ledger.WindowView;
 import dev.switchyard.core.rows.Commit;
@@ -144,12 +144,12 @@ public final class RemoteLedger implements LedgerClient {
                 reply -> new Decoder(reply).getList(Cursors::read));
     }
 
-    CompletableFuture<Standing> report(ShardReport report) {
+    CompletableFuture<ShardReportReply> report(ShardReport report) {
         return calls.call(
                 GroupId.LEDGER,
                 LedgerWire.REPORT,
                 out -> out.putJson(report),
-                reply -> Json.decode(reply, Standing.class));
+                reply -> Json.decode(reply, ShardReportReply.class));
     }
 
     static <T> CompletableFuture<T> waiting(long untilMs, LongFunction<CompletableFuture<T>> ask, Predicate<T> ready) {

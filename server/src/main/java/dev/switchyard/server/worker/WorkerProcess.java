@@ -14,11 +14,11 @@ import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
-import dev.switchyard.worker.Bodies;
 import dev.switchyard.worker.Pipe;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
 import dev.switchyard.worker.SharedBuffer;
+import dev.switchyard.worker.WorkerMessages;
 import java.io.IOException;
 import java.io.StreamCorruptedException;
 import java.nio.file.Path;
@@ -70,7 +70,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
         this.build = build;
         process = WorkerLaunch.of(name).start();
         pipe = new Pipe(process.getInputStream(), process.getOutputStream());
-        Bodies.Setup setup = new Bodies.Setup(settings, build, jar == null ? null : jar.toString());
+        WorkerMessages.Setup setup = new WorkerMessages.Setup(settings, build, jar == null ? null : jar.toString());
         send(Kind.SETUP, 0, setup.encode());
         writer = daemon("to " + name, this::write);
         writer.start();
@@ -89,7 +89,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     @Override
     public void open(Task task, Checkpoint from, RunListener listener) {
         runs.put(task.attempt(), new Run(task.partition(), listener, new CommitCheck(settings, task, build.id())));
-        send(Kind.OPEN, task.attempt(), new Bodies.Open(task, from).encode());
+        send(Kind.OPEN, task.attempt(), new WorkerMessages.Open(task, from).encode());
         if (ended) {
             end(task.attempt(), null);
         }
@@ -229,7 +229,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
             }
             case LOAD_ERROR -> loadError = new String(message.body().array(), UTF_8);
             case BEAT -> busyShare = message.number() / 1000.0;
-            case STUCK -> end(message.attempt(), Bodies.decodeStuck(message.body()));
+            case STUCK -> end(message.attempt(), WorkerMessages.decodeStuck(message.body()));
             case LAST_WORDS ->
                 lastWords = Objects.requireNonNullElse(
                         lastWords, new String(message.body().array(), UTF_8));

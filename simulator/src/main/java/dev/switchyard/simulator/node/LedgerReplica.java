@@ -9,8 +9,8 @@ import dev.switchyard.core.ledger.ReadBarrier;
 import dev.switchyard.core.ledger.RowSpace;
 import dev.switchyard.core.ledger.SealedStore;
 import dev.switchyard.core.ledger.ShardReport;
+import dev.switchyard.core.ledger.ShardReportReply;
 import dev.switchyard.core.ledger.ShardReporter;
-import dev.switchyard.core.ledger.Standing;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
@@ -126,7 +126,7 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
         return new ReadBarrier(() -> state.reads(), this::confirmLeading);
     }
 
-    private void report(ShardReport report, Consumer<Standing> answered, Runnable failed) {
+    private void report(ShardReport report, Consumer<ShardReportReply> answered, Runnable failed) {
         node.cluster.askLedger(
                 machine,
                 GroupId.LEDGER,

@@ -9,8 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a version that has no buckets left still answers for any window. */
-final class Tenure {
-    private Tenure() {}
+final class RetirementCheck {
+    private RetirementCheck() {}
 
     /** When its last window seals, counting those that have yet to open under an epoch still in force; 0 if it never had one. */
     static long endsAtS(Timeline timeline, String version, Settings settings) {

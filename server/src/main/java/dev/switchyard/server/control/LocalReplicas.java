@@ -2,9 +2,9 @@ package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Births;
 import dev.switchyard.core.control.Command;
-import dev.switchyard.core.control.Errand;
 import dev.switchyard.core.control.Heartbeat;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.ReplicaInstruction;
 import dev.switchyard.core.control.Roster;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Looks after this node's replicas on control's behalf, and reports on them. */
-final class Steward {
-    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+final class LocalReplicas {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
     private final NodeConfig config;
     private final ViewCopy copy;
@@ -40,7 +40,7 @@ final class Steward {
     private final long process = ThreadLocalRandom.current().nextLong();
     private volatile @Nullable ReplicaHost host;
 
-    Steward(
+    LocalReplicas(
             NodeConfig config,
             ViewCopy copy,
             NodeClock clock,
@@ -153,8 +153,8 @@ final class Steward {
                                 member.peerAddress().equals(config.self().peerAddress()));
     }
 
-    void run(List<Errand> errands) {
-        for (Errand errand : errands) {
+    void run(List<ReplicaInstruction> errands) {
+        for (ReplicaInstruction errand : errands) {
             Replica replica = replicas().get(errand.group());
             if (replica != null && replica.status().leading() && busy.add(errand.group())) {
                 CompletableFuture<Void> done = errand.moveTo() != null

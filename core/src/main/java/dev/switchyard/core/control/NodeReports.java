@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes have lately said of themselves. It is not replicated: a new leader starts with none. Times are monotonic. */
-public final class Census {
+public final class NodeReports {
     static final long DOWN_AFTER_MS = 3000;
 
     private final long startedMs;
@@ -31,7 +31,7 @@ public final class Census {
     /** A group's leader, and what it says. */
     record Lead(String node, ReplicaStatus status) {}
 
-    public Census(long nowMs) {
+    public NodeReports(long nowMs) {
         startedMs = nowMs;
     }
 

@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The sealed windows that retention has kept, and their adjustments. The ledger's thread changes it, and any thread may read it. */
-final class Archive {
+final class SealedHistory {
     private static final int PAGE_WINDOWS = 256;
 
     final AdjustmentBook adjustments;
@@ -28,7 +28,7 @@ final class Archive {
     /** By size, the start of the first window that is kept. */
     private volatile Map<Long, Long> keptFromS = Map.of();
 
-    Archive(SealedStore store) {
+    SealedHistory(SealedStore store) {
         this.store = store;
         adjustments = new AdjustmentBook(store.adjustments());
     }

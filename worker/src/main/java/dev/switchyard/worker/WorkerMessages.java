@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The records that travel in a {@link Pipe}. None is JSON, because loading a mapper would be most of a worker's start. */
-public final class Bodies {
+public final class WorkerMessages {
     /** Of all messages. The files under a running node can be replaced by another release's. */
     private static final int FORMAT = 5;
 
@@ -91,7 +91,7 @@ public final class Bodies {
         }
     }
 
-    private Bodies() {}
+    private WorkerMessages() {}
 
     static Bytes encode(Stuck stuck) {
         return new Encoder()

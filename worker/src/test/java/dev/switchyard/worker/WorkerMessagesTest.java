@@ -18,21 +18,21 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class BodiesTest {
+class WorkerMessagesTest {
     private static final Settings SETTINGS = new Settings(List.of(60L, 3600L), 900, 30, 7, 48, 4, 15, 3);
 
     @Test
     void aSetupArrivesWhole() {
         assertThat(List.of(
-                        new Bodies.Setup(SETTINGS, new Build("v1.1", null, Map.of()), null),
-                        new Bodies.Setup(
+                        new WorkerMessages.Setup(SETTINGS, new Build("v1.1", null, Map.of()), null),
+                        new WorkerMessages.Setup(
                                 SETTINGS, new Build("v2.3", "ab", Map.of("größe", "", "b", "😀")), "/a b.jar")))
-                .allMatch(setup -> Bodies.Setup.decode(setup.encode()).equals(setup));
+                .allMatch(setup -> WorkerMessages.Setup.decode(setup.encode()).equals(setup));
     }
 
     @Test
     void aSetupFromAnEarlierReleaseSaysWhatToDo() {
-        assertThatThrownBy(() -> Bodies.Setup.decode(Json.encode(Map.of("format", 2))))
+        assertThatThrownBy(() -> WorkerMessages.Setup.decode(Json.encode(Map.of("format", 2))))
                 .hasMessageContaining("restart it");
     }
 
@@ -42,13 +42,13 @@ class BodiesTest {
         assertThat(List.of(
                         new Task(Lane.owner("v1"), 0, 0, Long.MIN_VALUE, null),
                         new Task(Lane.shadowOf("v2"), 4095, 1_800_000_001, -7, scope)))
-                .map(task -> new Bodies.Open(task, Checkpoint.START))
-                .allMatch(open -> Bodies.Open.decode(open.encode()).equals(open));
+                .map(task -> new WorkerMessages.Open(task, Checkpoint.START))
+                .allMatch(open -> WorkerMessages.Open.decode(open.encode()).equals(open));
     }
 
     @Test
     void aStuckEventArrivesWhole() {
         Stuck stuck = new Stuck(17, "ténant", "meter", "source", "id", Instant.ofEpochSecond(1_800_000_000, 5), "why");
-        assertThat(Bodies.decodeStuck(Bodies.encode(stuck))).isEqualTo(stuck);
+        assertThat(WorkerMessages.decodeStuck(WorkerMessages.encode(stuck))).isEqualTo(stuck);
     }
 }

@@ -12,9 +12,9 @@ import java.util.List;
  * @param epoch the newest that the root has
  * @param newestFinding the number of the last that it has from this shard
  */
-public record Standing(
+public record ShardReportReply(
         List<LaneStanding> lanes, List<Awaited> awaited, List<Window> firstKept, long epoch, long newestFinding) {
-    public static final Standing UNKNOWN = new Standing(List.of(), List.of(), List.of(), 0, 0);
+    public static final ShardReportReply UNKNOWN = new ShardReportReply(List.of(), List.of(), List.of(), 0, 0);
 
     /**
      * How far the root knows a lane to have committed.

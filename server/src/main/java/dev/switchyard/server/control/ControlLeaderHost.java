@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Hosts a {@link ControlLeader} for one term: its timer, its questions to the ledger, and the calls that it serves. */
-final class Term {
+final class ControlLeaderHost {
     private static final long HOLD_MS = 1100;
     private static final long STATUS_WAIT_MS = 1300;
     private static final long ASK_LEDGER_EVERY_MS = 500;
@@ -58,7 +58,7 @@ final class Term {
 
     private record Asked(long sinceMs, CompletableFuture<?> ledgerAnswered, CompletableFuture<Bytes> reply) {}
 
-    Term(
+    ControlLeaderHost(
             Object lock,
             Charter charter,
             ControlState state,

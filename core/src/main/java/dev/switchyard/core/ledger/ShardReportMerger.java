@@ -1,7 +1,7 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.ShardReport.LaneReport;
-import dev.switchyard.core.ledger.Standing.LaneStanding;
+import dev.switchyard.core.ledger.ShardReportReply.LaneStanding;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
@@ -10,16 +10,16 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** The root's side of its exchange with the shards. From their reports it builds every window but for its rows. */
-final class RootDesk {
+final class ShardReportMerger {
     private final Progress progress;
     private final WindowBook book;
     private final Shadows shadows;
-    private final Archive archive;
+    private final SealedHistory archive;
     private final Guarding guarding;
     /** By shard. */
     private final Map<Integer, LedgerVitals> vitals = new TreeMap<>();
 
-    RootDesk(Progress progress, WindowBook book, Shadows shadows, Archive archive, Guarding guarding) {
+    ShardReportMerger(Progress progress, WindowBook book, Shadows shadows, SealedHistory archive, Guarding guarding) {
         this.progress = progress;
         this.book = book;
         this.shadows = shadows;
@@ -51,7 +51,7 @@ final class RootDesk {
         cursors.moveShard(shard, report.cursorsS());
     }
 
-    Standing standing(int shard) {
+    ShardReportReply standing(int shard) {
         List<LaneStanding> lanes = progress.lanes().entrySet().stream()
                 .map(lane -> new LaneStanding(
                         lane.getKey(),
@@ -61,7 +61,7 @@ final class RootDesk {
         List<Window> firstKept = archive.keptFromS().entrySet().stream()
                 .map(kept -> new Window(kept.getKey(), kept.getValue()))
                 .toList();
-        return new Standing(
+        return new ShardReportReply(
                 lanes,
                 shadows.awaitedFrom(shard),
                 firstKept,
