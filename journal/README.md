@@ -63,6 +63,8 @@ written before any code.
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
 | | [PostgreSQL sink](postgres-sink.md) | How does it keep up, and outlive a frozen copy? |
 | | [Period export](period-export.md) | How is a month added up in bounded memory? |
+| Reference | [Internals](internals.md) | What are the timers, files and internal limits of release 0.3? |
+| | [Test tools](test-tools.md) | What do the simulator, `chaos` and `bench` vary and check? |
 | Evidence | [Verifier](verifier.md) | How is every final read checked at full rate? |
 | | [Simulator](simulator.md) | Which mistakes does it catch, and what did it find? |
 | | [Bugs found by faults](bugs-found-by-faults.md) | What broke on real processes? |

@@ -98,7 +98,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has little memory left for identities. At the limit, its partitions refuse ingest."
+          summary: "{{ $labels.instance }} has little memory left for identities. At the limit, its logs refuse ingest."
           action: "Add nodes or memory. Leave room for the replicas of a machine that fails."
       - alert: SwitchyardClockOffset
         expr: max by (job, node) (abs(switchyard_clock_offset_seconds)) > 1
@@ -106,13 +106,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.node }} is {{ $value }} s off."
-          action: "Fix its time service. One wrong clock is harmless, but two can move log time."
+          action: "Fix its time service. Log time ignores one wrong clock and any jump, but follows most clocks as they drift."
       - alert: SwitchyardCertificateExpiring
         expr: switchyard_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends in less than three weeks. Then no peer or client trusts it."
-          action: "Renew it, one node at a time, as docs/security.md describes."
+          action: "Renew it as docs/security.md describes. The node needs no restart."
       - alert: SwitchyardLogHeldByVersion
         expr: max by (job) (switchyard_log_held_seconds) > 1800
         labels: {severity: warning}
