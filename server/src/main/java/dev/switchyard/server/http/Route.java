@@ -18,7 +18,7 @@ public record Route(
         Access access,
         List<String> query,
         int maxBodyBytes,
-        WorkerMessages bodies,
+        BodyRoom bodies,
         Handler handler) {
     /** Nearly every request is for this one, so the port treats it apart. */
     public static final String EVENTS_PATH = "/v1/events";
@@ -36,9 +36,9 @@ public record Route(
     }
 
     /** The memory for requests that are arriving or unanswered. */
-    public record WorkerMessages(ByteBudget bytes, Runnable whenFull) {
-        static WorkerMessages of(long bytes) {
-            return new WorkerMessages(new ByteBudget(bytes), () -> {});
+    public record BodyRoom(ByteBudget bytes, Runnable whenFull) {
+        static BodyRoom of(long bytes) {
+            return new BodyRoom(new ByteBudget(bytes), () -> {});
         }
 
         public void takeOrRefuse(long more) {
@@ -50,12 +50,12 @@ public record Route(
     }
 
     public static Route get(String path, Access access, Handler handler) {
-        return new Route("GET", path, access, List.of(), 0, WorkerMessages.of(0), handler);
+        return new Route("GET", path, access, List.of(), 0, BodyRoom.of(0), handler);
     }
 
     public static Route post(String path, Access access, Handler handler) {
         return new Route(
-                "POST", path, access, List.of(), SMALL_BODY_BYTES, WorkerMessages.of(16L * SMALL_BODY_BYTES), handler);
+                "POST", path, access, List.of(), SMALL_BODY_BYTES, BodyRoom.of(16L * SMALL_BODY_BYTES), handler);
     }
 
     public Route withQuery(String... names) {
@@ -63,10 +63,10 @@ public record Route(
     }
 
     public Route withBody(int maxBytes, long maxInFlightBytes) {
-        return withBody(maxBytes, WorkerMessages.of(maxInFlightBytes));
+        return withBody(maxBytes, BodyRoom.of(maxInFlightBytes));
     }
 
-    public Route withBody(int maxBytes, WorkerMessages room) {
+    public Route withBody(int maxBytes, BodyRoom room) {
         return new Route(method, path, access, query, maxBytes, room, handler);
     }
 }

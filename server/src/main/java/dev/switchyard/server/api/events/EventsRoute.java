@@ -38,7 +38,7 @@ public final class EventsRoute {
     private final NodeMetrics metrics;
     private final Executor decoders;
     private final VerdictWriter.Texts texts;
-    private final Route.WorkerMessages bodies;
+    private final Route.BodyRoom bodies;
     private final DecodeRoom room;
 
     public EventsRoute(
@@ -56,7 +56,7 @@ public final class EventsRoute {
         texts = new VerdictWriter.Texts(settings);
         MemoryAccount account = memory.account(MemoryBudget.Use.REQUESTS);
         long half = account.limitBytes() / 2;
-        bodies = new Route.WorkerMessages(
+        bodies = new Route.BodyRoom(
                 new ByteBudget(Math.min(limits.ingestBytes(), Math.max(half, 2L * EventBody.MAX_BYTES))),
                 () -> account.reachedLimit("Senders over HTTP get 429 until earlier requests are answered."));
         room = new DecodeRoom(half);
