@@ -83,6 +83,8 @@ class LoadersTest {
         open(hosts.group, List.of("a"));
         hosts.append(1, 100);
         assertThat(wasElected).isCompletedWithValue(true);
+        // A replica that opens later must not take it, and ask for the status of a node that is being stopped.
+        hindrances.preparation = null;
     }
 
     private void addOrdinaryLoads(int count) {
