@@ -140,7 +140,7 @@ public final class Node implements AutoCloseable {
                 warmUp,
                 workers,
                 sender,
-                budget.account(MemoryBudget.Use.PARKED_EVENTS)));
+                budget));
         // Until control has been heard, the retention may be an older and shorter one.
         AtomicBoolean heard = new AtomicBoolean();
         watcher.every(

@@ -3,6 +3,7 @@ package dev.switchyard.core.block;
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a run of {@link EventBlock}s that share their numbering. It checks each name once, when it first meets it. */
 public final class BlockWriter {
@@ -13,9 +14,16 @@ public final class BlockWriter {
     private final Numbering sources = new Numbering();
     private final ColumnWriter columns = new ColumnWriter();
     private final ScannedRun single;
+    private final @Nullable LongNames limit;
     private boolean fresh = true;
 
     public BlockWriter(IdentityKey key) {
+        this(key, null);
+    }
+
+    /** With a limit, {@link #number} may leave events {@link ScannedRun#isHeldBack held back}, which must not be added. */
+    public BlockWriter(IdentityKey key, @Nullable LongNames limit) {
+        this.limit = limit;
         single = new ScannedRun(key);
     }
 
@@ -49,6 +57,13 @@ public final class BlockWriter {
             EventReader names = run.reread(event);
             if (!names.hasValidNames()) {
                 run.buckets[event] = ScannedRun.INVALID;
+                return;
+            }
+            if (found == Numbering.ABSENT
+                    && limit != null
+                    && !limit.admits(names, run.seriesHashes.high(event), run.seriesHashes.low(event))) {
+                run.series[event] = Numbering.ABSENT;
+                run.buckets[event] = names.bucket();
                 return;
             }
             found = found != Numbering.ABSENT ? found : defineSeries(run, event, names);

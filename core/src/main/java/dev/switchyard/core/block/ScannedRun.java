@@ -111,6 +111,11 @@ public final class ScannedRun {
         return buckets[event];
     }
 
+    /** Whether a valid event of a numbered run got no number, because its tenant is past {@link LongNames}' limit. */
+    public boolean isHeldBack(int event) {
+        return series[event] == Numbering.ABSENT;
+    }
+
     public int shift(int event, Partitioner partitioner) {
         return partitioner.shift(array, ids.idOffsets[event], ids.idLengths[event]);
     }

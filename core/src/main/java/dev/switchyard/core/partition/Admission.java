@@ -2,6 +2,7 @@ package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.LongNames;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.partition.IdentityLookup.Search;
 import dev.switchyard.core.timeline.Advance;
@@ -13,6 +14,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Window;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,11 +26,14 @@ import org.jspecify.annotations.Nullable;
  * next batch, and lives for one barrier.
  */
 final class Admission {
+    private static final String TOO_MANY_NAMES = "this tenant is past " + LongNames.LIMIT + "; send it again later";
+
     private final Settings settings;
     private final int partition;
     private Partitioner partitioner;
     private final IdentityKey key;
     private final IdentityLookup identities;
+    private final LongNames longNames;
     private final BlockWriter block;
     private final Map<Long, BlockWriter> parked = new TreeMap<>();
     private final ParkingRoom room;
@@ -45,6 +50,7 @@ final class Admission {
     private boolean[] inTime = new boolean[256];
     private boolean[] remembered = new boolean[256];
     private @Nullable Search search;
+    private boolean anyHeldBack;
 
     Admission(
             Settings settings, int logs, int partition, IdentityKey key, IdentityLookup identities, ParkingRoom room) {
@@ -55,7 +61,8 @@ final class Admission {
         partitioner = settings.partitioner().withLogs(logs);
         this.room = room;
         parking = new ParkingShares(settings, room);
-        block = new BlockWriter(key);
+        longNames = new LongNames(key);
+        block = new BlockWriter(key, longNames);
         run = new ScannedRun(key);
         backfill = new BackfillWriter(key);
         identities.dropClaims(); // The barrier has voided every batch that an earlier leader left unapplied.
@@ -84,6 +91,8 @@ final class Admission {
         if (search != null) {
             return null;
         }
+        longNames.advance(logTimeS);
+        anyHeldBack = false;
         block.number(run);
         if (!findValid()) {
             return Verdicts.split(partitioner.logs());
@@ -97,7 +106,23 @@ final class Admission {
         identities.claim(fingerprints, inTime, remembered);
         acceptNew(codes, draft);
         keepAccepted(codes, unopened);
-        return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes, parking.turnedAway());
+        return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes, anyHeldBack ? explainHeldBack(codes) : parking.turnedAway());
+    }
+
+    /** The run's details, with those of events that wait for their names. */
+    private Map<Integer, String> explainHeldBack(byte[] codes) {
+        Map<Integer, String> details = new HashMap<>(parking.turnedAway());
+        int last = -1;
+        for (int i = 0; i < codes.length; i++) {
+            if (codes[i] == Verdict.UNKNOWN.code() && run.isHeldBack(i)) {
+                details.put(i, TOO_MANY_NAMES);
+                last = i;
+            }
+        }
+        if (last >= 0) {
+            room.onTooManyNames().accept(run.reread(last).tenant());
+        }
+        return details;
     }
 
     /** What the last run waits for. */
@@ -135,6 +160,9 @@ final class Admission {
                 verdict = Verdict.TOO_LATE;
             } else if (time > latest) {
                 verdict = time > latestByRealTime ? Verdict.TOO_EARLY : Verdict.UNKNOWN;
+            } else if (run.isHeldBack(i)) {
+                verdict = Verdict.UNKNOWN;
+                anyHeldBack = true;
             } else if (time >= unopenedNanos && !parking.tryTake(run.reread(i), i)) {
                 verdict = Verdict.UNKNOWN;
             } else {
@@ -152,8 +180,10 @@ final class Admission {
     private void rejudgeLate(byte[] codes, Verdict verdict) {
         for (int i = 0; i < codes.length; i++) {
             if (codes[i] == Verdict.TOO_LATE.code() && !EventFormat.isClamped(run.timesNanos()[i])) {
-                codes[i] = verdict.code();
-                inTime[i] = verdict == Verdict.ADJUSTED;
+                boolean heldBack = run.isHeldBack(i);
+                anyHeldBack |= heldBack;
+                codes[i] = heldBack ? Verdict.UNKNOWN.code() : verdict.code();
+                inTime[i] = !heldBack && verdict == Verdict.ADJUSTED;
             }
         }
     }

@@ -12,17 +12,19 @@ import java.util.function.LongSupplier;
  * @param keptBytes how much of its parked events one replica may hold itself, to spare workers some replay
  * @param dictionaryBytes how much text of names one replica may hold, before its log numbers them anew
  * @param onFull takes a tenant that has been made to wait
+ * @param onTooManyNames takes a tenant that waits because of its long names
  */
 public record ParkingRoom(
         long limitBytes,
         LongSupplier usedBytes,
         LongSupplier keptBytes,
         LongSupplier dictionaryBytes,
-        Consumer<String> onFull) {
+        Consumer<String> onFull,
+        Consumer<String> onTooManyNames) {
     public static final ParkingRoom UNLIMITED = keeping(Long.MAX_VALUE);
 
-    /** In which nobody waits. */
+    /** In which no early event waits. */
     public static ParkingRoom keeping(long keptBytes) {
-        return new ParkingRoom(Long.MAX_VALUE, () -> 0, () -> keptBytes, () -> Long.MAX_VALUE, tenant -> {});
+        return new ParkingRoom(Long.MAX_VALUE, () -> 0, () -> keptBytes, () -> Long.MAX_VALUE, tenant -> {}, tenant -> {});
     }
 }

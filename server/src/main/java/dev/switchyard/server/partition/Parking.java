@@ -1,7 +1,9 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.block.LongNames;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.server.runtime.MemoryAccount;
+import dev.switchyard.server.runtime.MemoryBudget;
 import java.util.Collection;
 
 /** Sizes the room that a node's partitions share for events from fast clocks. */
@@ -20,7 +22,9 @@ final class Parking {
     private Parking() {}
 
     /** @param replicas a live view */
-    static ParkingRoom room(MemoryAccount account, Collection<PartitionMachine> replicas) {
+    static ParkingRoom room(MemoryBudget memory, Collection<PartitionMachine> replicas) {
+        MemoryAccount account = memory.account(MemoryBudget.Use.PARKED_EVENTS);
+        MemoryAccount rows = memory.account(MemoryBudget.Use.LIVE_ROWS);
         account.watch(() ->
                 replicas.stream().mapToLong(PartitionMachine::heldParkedBytes).sum());
         return new ParkingRoom(
@@ -31,6 +35,8 @@ final class Parking {
                 tenant -> account.reachedLimit(
                         LIMIT_BYTES,
                         "Tenant " + tenant + " has used its share, so its events for windows that have not opened get"
-                                + " unknown. Its senders' clocks may be ahead."));
+                                + " unknown. Its senders' clocks may be ahead."),
+                tenant -> rows.reachedLimit("Tenant " + tenant + " is past " + LongNames.LIMIT
+                        + ", so its events with further ones get unknown. Its senders may put an id in the meter."));
     }
 }

@@ -21,7 +21,7 @@ import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
-import dev.switchyard.server.runtime.MemoryAccount;
+import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.SideWorkers;
@@ -110,7 +110,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             WarmUp warmUp,
             Workers workers,
             CommitSender sender,
-            MemoryAccount parked) {
+            MemoryBudget memory) {
         this.folder = folder;
         this.gauge = gauge;
 
@@ -133,7 +133,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 new LongMemory(charter, timeline::get, maxHeldBytes / 4),
                 new AtomicInteger(),
                 warmUp,
-                Parking.room(parked, machines.values()));
+                Parking.room(memory, machines.values()));
         loops = IntStream.range(0, LOOPS).mapToObj(i -> new Loop("partitions")).toList();
     }
 
