@@ -46,10 +46,33 @@ of 512 MiB has regions of 1 MiB, and G1 gives whole regions to any array of over
 blocks of 0.5 to 0.9 MB. With regions of 4 MiB the nodes took 2.6 million such events in a minute, and stayed up. I did not try
 the larger regions without the smaller dictionary.
 
+## A limit on long names
+
+The nodes now stayed up, but a tenant that made rows faster than the ledger could sort them delayed all windows. So each
+log's leader takes 64 MiB of one tenant's different long series names a minute, and answers `unknown` to the rest (`LongNames`).
+It looks only when a series has no number. One tenant sent a new meter of 1,000 bytes in every event for 60 s, once for each row:
+
+| | sent | accepted | the bystander's windows |
+| --- | --- | --- | --- |
+| Before | 4,850,000 | all | 11, 35 and 50 s late; the other four were still pending 45 s after the flood |
+| After | 5,497,000 | 85,598, and its windows held exactly those | 0.1 s late, and exact |
+
+I only reasoned about the other designs:
+
+- Counting the bytes that the dictionary defines is simplest, and wrong. A small heap's dictionary holds a few megabytes, so a
+  tenant with 100,000 meters is numbered anew all the time, and would be charged for its rate of events. A table of 4 MiB remembers
+  which names the minute has counted. Only a log in which some tenant has passed 4 MiB has one.
+- Counting every name would add work to each renumbering of an ordinary load, and would refuse the UUIDs above, which harmed
+  nobody. Names of up to 128 bytes are free, so the flooder's ordinary meters go on counting too.
+- A count for each bucket needs no table of tenants, but makes the flooder's neighbours wait. The leader counts the 4,096
+  tenants that brought a long name last.
+
+A name that is held back gets no number, so it takes no room in the log, and its resend is judged again.
+
 ## What remains
 
-- No tenant is refused for its rows. One that makes them faster than the ledger can sort them delays all windows: by
-  over 35 s for 5 GB of names in a minute, and by over 90 s for 8 GB of dimensions. Acks go on. After a flood of 20 s, the
-  windows were exact 90 s later.
+- Rows that come from dimensions, from ever new tenants or from names of up to 128 bytes have no limit. 8 GB of dimensions in a
+  minute delayed all windows by over 90 s. Acks go on. After a flood of 20 s, the windows were exact 90 s later.
+- A sender that stays past the limit on long names falls behind. What then passes `lateness` is `too_late`, and needs a backfill.
 - A job's late addition can still be lost if its window seals first, or if its worker restarts before the patch and the job does not do it again.
 - In PostgreSQL, `adjusted_totals.value` is null where a backfill merges into a `latest` or `distinct` row. `export` and `usage` have it.

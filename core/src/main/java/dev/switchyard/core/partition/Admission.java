@@ -106,7 +106,8 @@ final class Admission {
         identities.claim(fingerprints, inTime, remembered);
         acceptNew(codes, draft);
         keepAccepted(codes, unopened);
-        return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes, anyHeldBack ? explainHeldBack(codes) : parking.turnedAway());
+        return new Verdicts(
+                Verdicts.Outcome.JUDGED, logTimeS, codes, anyHeldBack ? explainHeldBack(codes) : parking.turnedAway());
     }
 
     /** The run's details, with those of events that wait for their names. */

@@ -25,6 +25,7 @@ public record ParkingRoom(
 
     /** In which no early event waits. */
     public static ParkingRoom keeping(long keptBytes) {
-        return new ParkingRoom(Long.MAX_VALUE, () -> 0, () -> keptBytes, () -> Long.MAX_VALUE, tenant -> {}, tenant -> {});
+        return new ParkingRoom(
+                Long.MAX_VALUE, () -> 0, () -> keptBytes, () -> Long.MAX_VALUE, tenant -> {}, tenant -> {});
     }
 }

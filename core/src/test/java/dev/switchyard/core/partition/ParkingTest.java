@@ -39,8 +39,8 @@ class ParkingTest {
     private static final long DICTIONARY_BYTES = 50_000;
 
     private final Set<String> madeToWait = new HashSet<>();
-    private final ParkingRoom room =
-            new ParkingRoom(LIMIT_BYTES, this::parkedBytes, () -> KEPT_BYTES, () -> DICTIONARY_BYTES, madeToWait::add, madeToWait::add);
+    private final ParkingRoom room = new ParkingRoom(
+            LIMIT_BYTES, this::parkedBytes, () -> KEPT_BYTES, () -> DICTIONARY_BYTES, madeToWait::add, madeToWait::add);
     private final List<Bytes> log = new ArrayList<>();
     private final PartitionState state = stateFrom(Checkpoint.START);
     private final PartitionLeader leader = state.lead(0, (entry, onDoubt) -> log.add(entry), 0);
