@@ -1,6 +1,6 @@
 # Ordinary mistakes, tried again
 
-After the fixes for hostile jobs, many rows, fast clocks and wrong invoices, someone who had written none of them played
+After the fixes for hostile jobs, many rows, fast clocks and wrong invoices, a model that had written none of them played
 sender, job author and operator. The clusters had three nodes of `-Xmx512m`, and ran several at a time on a shared machine,
 so the delays below are rough. A bystander tenant sent 50 events a second, and its 10 s windows were timed and added up.
 
