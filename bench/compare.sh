@@ -4,10 +4,12 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 if [[ ! ${1:-} =~ ^[0-9][0-9,-]*$ || ! ${2:-3} =~ ^[1-9][0-9]*$ ]]; then
-  echo "usage: [EVENTS=60000000] $0 CORES [ROUNDS [OPTION OF switchyard bench]...]   such as: $0 0-15 3" >&2
+  echo "usage: [EVENTS=60000000] $0 CORES [ROUNDS [OPTION OF switchyard bench]...]   such as: $0 0-31 3" >&2
   exit 2
 fi
 cores=$1 rounds=${2:-3} options=("${@:3}")
+((${#options[@]})) || options=(--windows 10s,20s --seconds 20)
+export JOB_OPTS=${JOB_OPTS:--Dflink.parallelism.default=8}
 command -v jq >/dev/null || { echo "$0 needs jq" >&2; exit 2; }
 
 bench/flink/run.sh build

@@ -44,6 +44,7 @@ written before any code.
 | | [Relay](relay.md) | How does a gateway avoid calling 1,000 leaders? |
 | | [Commit schedule](commit-schedule.md) | When do workers send rows to the ledger? |
 | Speed | [Cost per event](cost-per-event.md) | What halved the baseline's cost, and what did not? |
+| | [Real traffic](real-traffic.md) | What does Meterline's load cost now, and why is it not six times cheaper? |
 | | [Worker feed](worker-feed.md) | What does a worker cost, and why is a ramp dearer? |
 | | [Client data](client-data.md) | How does the Java client write `data` without garbage? |
 | | [Tenant spread](tenant-spread.md) | Over how many partitions does a tenant spread? |

@@ -54,3 +54,18 @@ only to pick candidates.
 
 Not tried: events with text fields like Switchyard's, which could only cost Flink more; longer checkpoint intervals, which
 would delay its output further; the ForSt backend; a hand-written store of identities.
+
+## With Meterline's events
+
+The runs above used bare binary events. For release 0.3, Flink got the same JSON events and four meters as `bench`. It ran on heap with three brokers, 60 million
+events flat out and parallelism 8, on a 32-core Zen 3 VM. The warm-up was 25% of the events. The two settings alternated, and all runs were exact.
+
+| Kafka's producer | cost |
+| --- | --- |
+| lz4, at about 2.0M events/s | 9.72 (2.15), 9.57 (2.31), 9.26 (2.11) |
+| not compressed | 15.58 (6.81), 12.43 (3.74), 11.29 (3.30) |
+
+The comparison uses lz4, the cheaper for Flink, although Switchyard's senders do not compress. Switchyard [cost 3.87](real-traffic.md), so Flink costs 2.5 times as much, or
+2.3 with its best run against Switchyard's worst. The goal of 5 is missed. Release 0.2, at 11.65, was dearer than Flink on this load.
+
+Flink ran on another VM than Switchyard, not in turn with it, and such VMs differ in speed. No other parallelism was tried with these events, nor was RocksDB.

@@ -19,7 +19,7 @@ import org.apache.flink.util.FileUtils;
 
 /** One run: starts the brokers and the job, times them under a flat-out load, and checks every total. */
 public final class Run {
-    private static final int WARM_UP_PERCENT = Integer.getInteger("warmUpPercent", 10);
+    private static final int WARM_UP_PERCENT = Integer.getInteger("warmUpPercent", 25);
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
     private final Brokers brokers;
