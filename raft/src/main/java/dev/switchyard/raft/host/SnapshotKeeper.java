@@ -30,6 +30,7 @@ final class SnapshotKeeper {
 
     private final RatisReplica replica;
     private final AtomicBoolean copying = new AtomicBoolean();
+    private volatile String lastCopyFailure = "";
 
     SnapshotKeeper(RatisReplica replica) {
         this.replica = replica;
@@ -122,9 +123,11 @@ final class SnapshotKeeper {
             return;
         }
         replica.host().runInBackground(() -> install(engine, offer)).whenComplete((done, failure) -> {
-            if (failure != null) {
-                LOG.warn("Could not copy {} from {}: {}", offer.group(), offer.from(), failure.toString());
+            String cause = failure == null ? "" : failure.toString();
+            if (failure != null && !cause.equals(lastCopyFailure)) {
+                LOG.warn("Could not copy {} from {}: {}", offer.group(), offer.from(), cause);
             }
+            lastCopyFailure = cause;
             copying.set(false);
             turns.release();
         });
