@@ -28,6 +28,7 @@ written before any code.
 | | [Ramp guard](ramp-guard.md) | When is a candidate bad, and its machine not to blame? |
 | | [Guarded sealing](guarded-sealing.md) | How does a bad version never reach an invoice, and what does that cost? |
 | | [Splitting logs](splitting-logs.md) | How does a cluster get more logs while it runs, and forget no identity? |
+| | [Growth, measured](growth-measured.md) | What do 3, 12 and 48 machines hold, founded or grown, and what broke? |
 | | [Lanes and cursors](lanes-and-cursors.md) | How does a shadow or a standby never hold a window up? |
 | Events | [CloudEvents decoder](cloudevents-decoder.md) | Jackson, or a scanner of our own? |
 | | [Event columns](event-columns.md) | In what form does an event go from JSON to the log and to a job? |

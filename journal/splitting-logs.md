@@ -54,8 +54,8 @@ Then real processes on one busy machine, one run each. A guarded ramp stood at 5
 | 3, 6, 12 | All nodes killed: before any replica was founded, and then after one | Not kept |
 | 3, 6, 12 | Two of a new log's nodes killed; and then one killed and its disk wiped | Not kept |
 
-In the calm run the last two doublings came 17 and 16 s after the new nodes' start, with next to no data to copy. Neither 48 nodes, nor
-throughput after growth, nor a split with many identities has been measured.
+In the calm run the last two doublings came 17 and 16 s after the new nodes' start, with next to no data to copy. Growth to 48 separate
+machines [was measured later](growth-measured.md); a split with many identities has not been.
 
 **Two faults that only real processes showed.** The cache of Ratis's entries forgot them by counting up from the start of the
 log, which an empty log gives as -1. At an index of 6 x 2^40 that stopped the node's ticker for good. And the answer that

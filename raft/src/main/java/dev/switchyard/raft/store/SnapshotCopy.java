@@ -24,7 +24,9 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
     public Path run() throws IOException {
         Path draft = snapshots.newDraft();
         try {
-            long missingBytes = offer.manifest().files().stream().mapToLong(Manifest.Part::size).sum();
+            long missingBytes = offer.manifest().files().stream()
+                    .mapToLong(Manifest.Part::size)
+                    .sum();
             long reserveBytes = reserveBytes(draft.toFile(), missingBytes);
             for (Manifest.Part part : offer.manifest().files()) {
                 // A full disk would stop every replica on this node, and others write to it meanwhile.
