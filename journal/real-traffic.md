@@ -37,23 +37,39 @@ run with `--job stock` on both sides. A letter names a machine.
 | | new | 22.75 | 156,200 | 15,221/27,378 | 1,592 | 468 | 37 |
 | | old | no step | | | | | |
 | | new | 19.10 | 191,100 | 24,920/26,886 | 1,106 | 366 | 27 |
+| | old | 109.6 | 62,800 | 63,701/89,784 | 11,084 | 1,860 | 3 |
+| | new | 17.88 | 196,900 | 73/9,429 | 1,134 | 169 | 3 |
+| The same with `--job stock`, D | old | 84.86 | 69,000 | 45,908/78,709 | 6,509 | 1,605 | 14 |
+| | new | 17.22 | 199,200 | 591/12,689 | 765 | 357 | 21 |
+| The same, E | old | 39.69 | 165,000 | 38,306/44,073 | 2,595 | 974 | 0 |
+| | new | 14.81 | 198,700 | 52/123 | 1,063 | 97 | 3 |
+| The same, F | old | 48.04 | 135,200 | 43,549/52,494 | 3,224 | 1,139 | 0 |
+| | new | 14.55 | 198,200 | 56/3,174 | 573 | 164 | 0 |
 | `--load huge-tenant --seconds 60`, B | old | 24.21 | 262,700 | 2,046/14,180 | 1,525 | 545 | 0 |
 | | new | 7.81 | 237,700 | 51/204 | 590 | 24 | 2 |
 | | old | no step | | | | | |
 | | new | 6.67 | 237,600 | 50/340 | 546 | 24 | 0 |
 | | old | 25.45 | 240,000 | 1,042/8,856 | 1,364 | 655 | 0 |
+| | new | 7.46 | 237,800 | 51/306 | 295 | 34 | 2 |
+| The same with `--job stock`, G | old | 23.85 | 260,400 | 8,131/20,169 | 1,873 | 799 | 6 |
+| | new | 6.79 | 237,700 | 55/344 | 416 | 63 | 12 |
 | `--via client --rate 300000`, C | old | no step | | | | | |
 | The same with `--job stock`, C | old | 18.15 | 354,800 | 8,213/18,416 | 3,820 | 886 | 0 |
 | | new | 6.78 | 297,600 | 48/106 | 232 | 53 | 0 |
 | | old | 20.44 | 307,900 | 2,691/8,913 | 2,738 | 949 | 0 |
 | | new | 6.79 | 297,600 | 46/88 | 485 | 46 | 0 |
 | | old | 26.82 | 239,600 | 27,148/32,981 | 3,303 | 1,034 | 0 |
+| | new | 6.47 | 297,600 | 45/90 | 231 | 35 | 0 |
 | `--load bare`, flat out, D | old | 1.61 | 3,240,000 | 126/477 | 322 | 164 | 1 |
 | | new | 1.55 | 3,467,000 | 230/382 | 199 | 131 | 0 |
 | | old | 2.29 | 2,049,000 | 187/477 | 500 | 261 | 14 |
 | | new | 2.50 | 2,102,000 | 313/667 | 516 | 254 | 3 |
 | | old | 2.31 | 2,021,000 | 198/630 | 546 | 284 | 11 |
 | | new | 2.71 | 1,909,000 | 330/992 | 425 | 204 | 2 |
+
+Machine A makes small senders look six times cheaper, but the old build had collapsed there, and carried under a third of the load. The manual quotes the pairs
+with the stock job, which give 4.9, 2.7 and 3.3. In the new build's runs with an ack p99 of 3 to 13 s, the first measured phase carried more than the set rate. So it was
+still working off a backlog from its cold start.
 
 The new build alone, at 500,000 events/s. Each pair of rows alternated on one machine.
 
