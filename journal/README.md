@@ -70,6 +70,7 @@ written before any code.
 | Evidence | [Verifier](verifier.md) | How is every final read checked at full rate? |
 | | [Simulator](simulator.md) | Which mistakes does it catch, and what did it find? |
 | | [Bugs found by faults](bugs-found-by-faults.md) | What broke on real processes? |
+| | [A check of the promises](check-of-promises.md) | Do they hold while separate machines fail, and what do faults cost? |
 | | [Ordinary mistakes](ordinary-mistakes.md) | What did new bad inputs break? |
 | | [Safeguards](safeguards.md) | Does each test fail without its safeguard? |
 | | [Flink as a peer](flink-peer.md) | How was the peer tuned? |
