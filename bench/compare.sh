@@ -8,7 +8,7 @@ if [[ ! ${1:-} =~ ^[0-9][0-9,-]*$ || ! ${2:-3} =~ ^[1-9][0-9]*$ ]]; then
   exit 2
 fi
 cores=$1 rounds=${2:-3} options=("${@:3}")
-((${#options[@]})) || options=(--windows 10s,20s --seconds 20)
+((${#options[@]})) || options=(--windows '10s,20s' --seconds 20)
 export JOB_OPTS=${JOB_OPTS:--Dflink.parallelism.default=8}
 command -v jq >/dev/null || { echo "$0 needs jq" >&2; exit 2; }
 
