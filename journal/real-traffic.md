@@ -6,7 +6,7 @@ Release 0.2 was cheap only for [a load that no user sends](few-logs.md). The goa
 [few logs](few-logs.md), [columns](event-columns.md), [one loop](one-loop.md), [the worker's feed](worker-feed.md), [volumes](identity-volumes.md) and
 [the row store](row-store.md). Those entries have each change's own gain. This one has the sum: **three times cheaper, so the goal is missed.**
 
-"Old" is `614db88`, which is release 0.2's nodes with today's `bench`. "New" is `2e6d0ad`. Every run had `--windows 10s,20s --seconds 20` unless it says otherwise, and every run that
+"Old" is release 0.2 (`563aaad`) with the new `bench` on top: `555a9bc` and `db0037b`, cherry-picked. "New" is `2e6d0ad`. Every run had `--windows 10s,20s --seconds 20` unless it says otherwise, and every run that
 ended was exact. Cost is CPU-seconds for a million events with two versions live. Times are in ms and span the whole run after its warm-up. "Final" is the p99 of about a dozen
 windows, and so their worst. Rows are in the order run.
 
