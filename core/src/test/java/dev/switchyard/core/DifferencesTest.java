@@ -3,8 +3,8 @@ package dev.switchyard.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.switchyard.core.ledger.Comparison;
-import dev.switchyard.core.ledger.Differences;
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.Differences;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Amount;

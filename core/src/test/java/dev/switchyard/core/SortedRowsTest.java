@@ -3,8 +3,8 @@ package dev.switchyard.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.ledger.Total;
-import dev.switchyard.core.ledger.Totals;
+import dev.switchyard.core.ledger.reply.Total;
+import dev.switchyard.core.ledger.reply.Totals;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.SortedRows;

@@ -2,8 +2,8 @@ package dev.switchyard.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.switchyard.core.control.Charter;
-import dev.switchyard.core.control.Heartbeat;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;

@@ -1,7 +1,7 @@
 package dev.switchyard.server;
 
-import dev.switchyard.core.control.Charter;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Member;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

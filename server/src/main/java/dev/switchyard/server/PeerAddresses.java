@@ -1,6 +1,6 @@
 package dev.switchyard.server;
 
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.server.control.ClusterLink;
 import java.util.Map;
 import java.util.function.Function;

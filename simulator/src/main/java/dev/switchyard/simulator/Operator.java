@@ -4,7 +4,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.Plan;
 import dev.switchyard.core.control.Ramp;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.check.Decisions;

@@ -1,8 +1,8 @@
 package dev.switchyard.simulator;
 
-import dev.switchyard.core.control.Charter;
-import dev.switchyard.core.control.Member;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.check.Referee;
 import dev.switchyard.simulator.node.Cluster;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.control.Status.Phase;
+import dev.switchyard.core.control.leader.Status.Phase;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Usage;
 import java.math.BigDecimal;

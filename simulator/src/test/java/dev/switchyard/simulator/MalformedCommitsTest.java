@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerState;
-import dev.switchyard.core.ledger.RowSpace;
+import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.protocol.Bytes;

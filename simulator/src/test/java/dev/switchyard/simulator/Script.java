@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.LedgerReads;
-import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;

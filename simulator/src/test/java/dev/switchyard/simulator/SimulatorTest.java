@@ -3,7 +3,7 @@ package dev.switchyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.world.World;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.switchyard.client.Series;
 import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.client.api.ApiException;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;

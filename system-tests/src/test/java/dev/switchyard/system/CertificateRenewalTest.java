@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.cli.local.LocalCluster;
 import dev.switchyard.cli.setup.Certificates;
-import dev.switchyard.core.control.Retention;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.control.leader.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -4,7 +4,7 @@ import static dev.switchyard.system.GuardedBills.bill;
 import static dev.switchyard.system.GuardedBills.start;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.control.Status.Phase;
+import dev.switchyard.core.control.leader.Status.Phase;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;

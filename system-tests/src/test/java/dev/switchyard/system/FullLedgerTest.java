@@ -3,7 +3,7 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;

@@ -3,8 +3,8 @@ package dev.switchyard.system;
 import static dev.switchyard.system.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.control.Retention;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.generate.Shape;

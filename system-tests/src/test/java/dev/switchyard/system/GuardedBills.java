@@ -4,7 +4,7 @@ import static dev.switchyard.system.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.Usage;
-import dev.switchyard.core.control.Status;
-import dev.switchyard.core.control.Status.Phase;
+import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.control.leader.Status.Phase;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;

@@ -12,7 +12,7 @@ import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.UsageEvent;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.WindowTotals;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.ClusterApi;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.switchyard.system;
 
 import static dev.switchyard.system.TestCluster.await;
 
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.generate.Shape;

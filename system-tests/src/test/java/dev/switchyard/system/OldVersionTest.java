@@ -12,7 +12,7 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.WindowTotals;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.generate.Shape;

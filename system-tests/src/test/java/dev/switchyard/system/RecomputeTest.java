@@ -7,7 +7,7 @@ import static dev.switchyard.system.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.switchyard.core.control.Status.Phase;
+import dev.switchyard.core.control.leader.Status.Phase;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;

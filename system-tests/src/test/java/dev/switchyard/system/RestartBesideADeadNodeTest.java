@@ -3,7 +3,7 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.cli.local.LocalCluster;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.generate.Shape;

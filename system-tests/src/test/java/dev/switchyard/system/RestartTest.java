@@ -3,8 +3,8 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.switchyard.core.control.Retention;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;

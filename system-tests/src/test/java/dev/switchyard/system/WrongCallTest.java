@@ -3,7 +3,7 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.cli.local.Ports;
-import dev.switchyard.core.control.Tokens;
+import dev.switchyard.core.control.cluster.Tokens;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

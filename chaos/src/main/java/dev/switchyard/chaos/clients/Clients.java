@@ -5,7 +5,7 @@ import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.net.URI;

@@ -8,7 +8,7 @@ import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.job.testing.JobPacker;
 import java.math.BigDecimal;
 import java.time.Duration;

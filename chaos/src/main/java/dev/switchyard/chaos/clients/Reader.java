@@ -11,7 +11,7 @@ import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.Usage;
 import dev.switchyard.client.api.WindowState;
 import dev.switchyard.client.api.WindowTotals;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.net.URI;

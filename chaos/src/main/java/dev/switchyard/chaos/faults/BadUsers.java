@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.net.Socket;

@@ -8,7 +8,7 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.GroupId;
 import java.io.IOException;
 import java.time.Duration;

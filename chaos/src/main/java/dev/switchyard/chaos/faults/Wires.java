@@ -1,6 +1,6 @@
 package dev.switchyard.chaos.faults;
 
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

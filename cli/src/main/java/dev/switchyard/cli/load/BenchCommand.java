@@ -4,7 +4,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.local.Ports;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.job.testing.JobPacker;
 import dev.switchyard.load.DataReadingJob;
 import dev.switchyard.load.Figures;

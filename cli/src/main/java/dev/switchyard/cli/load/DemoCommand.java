@@ -13,7 +13,7 @@ import dev.switchyard.client.api.WindowTotals;
 import dev.switchyard.core.control.Command.By;
 import dev.switchyard.core.control.Command.RampSet;
 import dev.switchyard.core.control.Command.Rollback;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.LoadReport;

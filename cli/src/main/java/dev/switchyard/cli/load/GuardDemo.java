@@ -5,7 +5,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.local.Poll;
 import dev.switchyard.client.api.WindowTotals;
 import dev.switchyard.core.control.Command;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package dev.switchyard.cli.local;
 
 import dev.switchyard.cli.setup.Certificates;
 import dev.switchyard.cli.setup.ClockOffset;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

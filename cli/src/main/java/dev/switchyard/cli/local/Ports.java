@@ -2,7 +2,7 @@ package dev.switchyard.cli.local;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.setup.Members;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;

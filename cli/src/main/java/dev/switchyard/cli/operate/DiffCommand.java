@@ -6,7 +6,7 @@ import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.control.Words;
-import dev.switchyard.core.ledger.Comparison;
+import dev.switchyard.core.ledger.reply.Comparison;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Json;
 import java.time.Duration;
 import java.util.List;

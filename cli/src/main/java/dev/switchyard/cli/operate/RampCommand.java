@@ -6,7 +6,7 @@ import dev.switchyard.core.control.Command.Pause;
 import dev.switchyard.core.control.Command.RampSet;
 import dev.switchyard.core.control.Command.RampStart;
 import dev.switchyard.core.control.Command.Resume;
-import dev.switchyard.core.control.RampPreview;
+import dev.switchyard.core.control.leader.RampPreview;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

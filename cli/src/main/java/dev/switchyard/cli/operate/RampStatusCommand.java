@@ -2,7 +2,7 @@ package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
-import dev.switchyard.core.control.RampPreview;
-import dev.switchyard.core.control.Status;
 import dev.switchyard.core.control.Words;
+import dev.switchyard.core.control.leader.RampPreview;
+import dev.switchyard.core.control.leader.Status;
 import java.util.ArrayList;
 import java.util.List;
 

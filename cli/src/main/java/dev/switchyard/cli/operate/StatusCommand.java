@@ -1,7 +1,7 @@
 package dev.switchyard.cli.operate;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -7,7 +7,7 @@ import dev.switchyard.client.api.ApiException;
 import dev.switchyard.core.control.Command.CreateToken;
 import dev.switchyard.core.control.Command.RevokeToken;
 import dev.switchyard.core.control.Grant;
-import dev.switchyard.core.control.Tokens;
+import dev.switchyard.core.control.cluster.Tokens;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

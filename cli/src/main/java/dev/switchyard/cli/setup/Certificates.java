@@ -1,7 +1,7 @@
 package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.core.control.CertificateWarning;
+import dev.switchyard.core.control.leader.CertificateWarning;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;

@@ -4,7 +4,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Table;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

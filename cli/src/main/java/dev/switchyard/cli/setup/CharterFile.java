@@ -1,7 +1,7 @@
 package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.cluster.Charter;
 import java.io.IOException;
 import java.nio.file.Path;
 

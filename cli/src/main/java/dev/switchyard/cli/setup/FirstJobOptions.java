@@ -1,7 +1,7 @@
 package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.core.control.FirstJob;
+import dev.switchyard.core.control.cluster.FirstJob;
 import java.io.IOException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

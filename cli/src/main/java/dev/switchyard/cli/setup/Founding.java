@@ -1,14 +1,14 @@
 package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
-import dev.switchyard.core.control.FirstJob;
-import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.control.Retention;
-import dev.switchyard.core.control.Tokens;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.FirstJob;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.protocol.Settings;
 import java.security.SecureRandom;
 import java.util.HexFormat;

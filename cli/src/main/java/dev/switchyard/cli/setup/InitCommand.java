@@ -3,7 +3,7 @@ package dev.switchyard.cli.setup;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;

@@ -1,7 +1,7 @@
 package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
 import java.time.Duration;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.switchyard.core.backup.BackupRecord.Adjusted;
 import dev.switchyard.core.backup.BackupRecord.End;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;

@@ -1,8 +1,8 @@
 package dev.switchyard.core.backup;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.control.Retention;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.protocol.Bytes;

@@ -2,6 +2,8 @@ package dev.switchyard.core.control;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.protocol.Bytes;

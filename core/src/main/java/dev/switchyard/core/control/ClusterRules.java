@@ -1,6 +1,11 @@
 package dev.switchyard.core.control;
 
-import dev.switchyard.core.control.Roster.Seat;
+import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.Placement;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.core.control.cluster.Roster.Seat;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Durations;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.switchyard.core.control;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.protocol.GroupId;
 import java.time.Instant;
 import java.util.List;

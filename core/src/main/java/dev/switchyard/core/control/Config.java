@@ -1,5 +1,7 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.worker.Build;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -59,7 +61,7 @@ public record Config(
     }
 
     @Nullable
-    JobVersion version(String name) {
+    public JobVersion version(String name) {
         return versions.stream()
                 .filter(version -> version.name().equals(name))
                 .findAny()

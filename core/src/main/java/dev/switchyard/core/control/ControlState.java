@@ -1,5 +1,7 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -24,10 +26,10 @@ public final class ControlState {
     private static final int MAX_ANSWERS = 1024;
     private static final long UNUSED_JAR_S = 3600;
 
-    final Settings settings;
-    Timeline timeline;
-    Config config;
-    Roster roster;
+    public final Settings settings;
+    public Timeline timeline;
+    public Config config;
+    public Roster roster;
     /** How far partitions may have trimmed their logs under earlier settings of retention. */
     private long logTrimmedS;
 
@@ -148,7 +150,7 @@ public final class ControlState {
         return jar != null && jar.stored() == jar.count() ? jar.count() : 0;
     }
 
-    long timeS() {
+    public long timeS() {
         return timeline.timeS();
     }
 
@@ -159,7 +161,7 @@ public final class ControlState {
 
     /** The answer to a recent request, or the failure of a recent build. */
     @Nullable
-    Outcome answer(String id) {
+    public Outcome answer(String id) {
         return answers.get(id);
     }
 

@@ -17,13 +17,13 @@ public record JobVersion(
     }
 
     /** The name that workers load a trial under. No version can have it, so it never gets a bucket. */
-    String trialName() {
+    public String trialName() {
         return name + "+trial";
     }
 
     /** The build that workers have yet to load, if any. */
     @Nullable
-    Build loading() {
+    public Build loading() {
         return stage == Stage.LOADING ? build : trial;
     }
 

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 public record Plan(
         Command.RampStart command, List<Double> steps, long startS, List<Long> doneAtS, long dueS, long pausedAtS) {
     /** How many small windows the candidate runs in shadow, and is watched for after the last step. */
-    static final int TRIAL_WINDOWS = 3;
+    public static final int TRIAL_WINDOWS = 3;
 
     static Plan of(Command.RampStart command, double fromPercent, long startS) {
         List<Double> steps =
@@ -25,19 +25,19 @@ public record Plan(
         return new Plan(command, steps, startS, List.of(), startS, 0);
     }
 
-    boolean paused() {
+    public boolean paused() {
         return pausedAtS != 0;
     }
 
-    boolean hasNextStep() {
+    public boolean hasNextStep() {
         return doneAtS.size() < steps.size();
     }
 
-    Command.RampSet nextStep() {
+    public Command.RampSet nextStep() {
         return step(doneAtS.size());
     }
 
-    Command.RampSet step(int index) {
+    public Command.RampSet step(int index) {
         return new Command.RampSet(command.version(), steps.get(index), command.by(), command.first(), command.last());
     }
 
@@ -53,7 +53,7 @@ public record Plan(
     }
 
     /** When each step took effect, or will if nothing holds it up. */
-    List<Long> scheduleS(long timeS, Settings settings) {
+    public List<Long> scheduleS(long timeS, Settings settings) {
         List<Long> schedule = new ArrayList<>(doneAtS);
         long shadowEndsS = dueS + TRIAL_WINDOWS * settings.smallestS() + settings.graceS();
         long atS = settings.nextBoundaryS(Math.max(timeS, doneAtS.isEmpty() ? shadowEndsS + 1 : dueS - 1));
@@ -64,7 +64,7 @@ public record Plan(
         return schedule;
     }
 
-    static long watchS(Settings settings) {
+    public static long watchS(Settings settings) {
         return TRIAL_WINDOWS * settings.smallestS() + settings.graceS();
     }
 

@@ -1,6 +1,6 @@
 package dev.switchyard.core.control;
 
-import dev.switchyard.core.control.Status.Phase;
+import dev.switchyard.core.control.leader.Status.Phase;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ public record Ramp(
     }
 
     /** Whether it still keeps a second candidate out. */
-    boolean unfinished() {
+    public boolean unfinished() {
         return !undone() && step.percent() < 100;
     }
 

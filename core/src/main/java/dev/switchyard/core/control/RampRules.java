@@ -1,6 +1,6 @@
 package dev.switchyard.core.control;
 
-import dev.switchyard.core.control.Status.Phase;
+import dev.switchyard.core.control.leader.Status.Phase;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -17,20 +17,20 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Which ramps are allowed, and the epochs that they make. */
-final class RampRules {
+public final class RampRules {
     private final ControlState state;
     private final String actor;
 
     /** A window that was open at a rollback, and so stays with the candidate. */
     record KeptWindow(String window, Instant start, Instant end, Instant sealsAt, String version, int buckets) {}
 
-    RampRules(ControlState state, String actor) {
+    public RampRules(ControlState state, String actor) {
         this.state = state;
         this.actor = actor;
     }
 
     /** The step, with the tenants that an earlier step of the same ramp named, unless it names its own. */
-    static Command.RampSet inContext(Config config, Command.RampSet step) {
+    public static Command.RampSet inContext(Config config, Command.RampSet step) {
         Ramp ramp = config.ramp();
         if (ramp == null
                 || !ramp.unfinished()
@@ -47,7 +47,7 @@ final class RampRules {
     }
 
     /** The plan that the command would start now. */
-    static Plan planFor(ControlState state, Command.RampStart start) {
+    public static Plan planFor(ControlState state, Command.RampStart start) {
         requireCandidate(state.config, start.version());
         Plan plan = Plan.of(start, percentSoFar(state.config), state.settings.nextBoundaryS(state.timeS()));
         Refusal.unless(plan.hasNextStep(), start.version() + " is already past every step; give higher ones");
@@ -255,7 +255,7 @@ final class RampRules {
                         + " is the base and has every bucket; to move traffic off it, ramp another version or roll back");
     }
 
-    static double percentSoFar(Config config) {
+    public static double percentSoFar(Config config) {
         Ramp ramp = config.ramp();
         return ramp != null && ramp.unfinished() ? ramp.step().percent() : 0;
     }

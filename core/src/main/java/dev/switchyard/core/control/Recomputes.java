@@ -1,6 +1,6 @@
 package dev.switchyard.core.control;
 
-import dev.switchyard.core.ledger.Sealing;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
@@ -18,9 +18,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the timeline says of guards and recomputes. Control keeps no other account of them. */
-record Recomputes(Timeline timeline, Settings settings) {
+public record Recomputes(Timeline timeline, Settings settings) {
     /** By version, the epoch with the last order that began or ended a recompute of it. */
-    Map<String, Epoch> lastOrders() {
+    public Map<String, Epoch> lastOrders() {
         Map<String, Epoch> last = new TreeMap<>();
         for (Epoch epoch : timeline.routing().epochs()) {
             LedgerOrder order = epoch.order();
@@ -32,26 +32,26 @@ record Recomputes(Timeline timeline, Settings settings) {
     }
 
     @Nullable
-    LedgerOrder lastOrder(String version) {
+    public LedgerOrder lastOrder(String version) {
         Epoch epoch = lastOrders().get(version);
         return epoch == null ? null : epoch.order();
     }
 
     /** The version's hold, until control has ordered the rows replaced or given up. */
     @Nullable
-    LedgerOrder hold(String version) {
+    public LedgerOrder hold(String version) {
         LedgerOrder last = lastOrder(version);
         return last != null && last.kind() == LedgerOrder.Kind.HOLD ? last : null;
     }
 
     /** Whether a ledger that has reached this epoch has yet to finish a recompute of the version. */
-    boolean isUnderWay(String version, long ledgerEpoch, Sealing sealing) {
+    public boolean isUnderWay(String version, long ledgerEpoch, Sealing sealing) {
         Epoch last = lastOrders().get(version);
         return last != null && (ledgerEpoch < last.number() || sealing.holds().containsKey(version));
     }
 
     /** Every guard that has had a window, or is about to, and is not waived. */
-    List<GuardTerms> guards() {
+    public List<GuardTerms> guards() {
         Map<Long, GuardTerms> guards = new TreeMap<>();
         for (Epoch epoch : timeline.routing().epochs()) {
             LedgerOrder order = epoch.order();
@@ -66,14 +66,14 @@ record Recomputes(Timeline timeline, Settings settings) {
     }
 
     /** When the guard's last window seals at the earliest, counting those that have yet to open. */
-    long endsAtS(GuardTerms terms) {
+    public long endsAtS(GuardTerms terms) {
         Routing routing = timeline.routing();
         return routing.busyUntilS(
                 terms.baseLane(), Math.max(timeline.timeS(), routing.newest().effectiveFromS()), settings);
     }
 
     /** The guards that have unsealed or unopened windows, as far as the ledger is known to have come. */
-    List<GuardTerms> activeGuards(Map<String, Long> sealedS) {
+    public List<GuardTerms> activeGuards(Map<String, Long> sealedS) {
         return guards().stream()
                 .filter(terms -> sealedS.getOrDefault(terms.candidate(), 0L) < endsAtS(terms))
                 .toList();

@@ -3,7 +3,7 @@ package dev.switchyard.core.control;
 import org.jspecify.annotations.Nullable;
 
 /** A rule forbids a command. It is thrown before anything changes. */
-final class Refusal extends RuntimeException {
+public final class Refusal extends RuntimeException {
     private Refusal(String message) {
         super(message, null, false, false);
     }
@@ -24,7 +24,7 @@ final class Refusal extends RuntimeException {
         }
     }
 
-    String reason() {
+    public String reason() {
         return String.valueOf(getMessage());
     }
 }

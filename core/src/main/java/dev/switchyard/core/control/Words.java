@@ -8,7 +8,7 @@ import java.time.Instant;
 public final class Words {
     private Words() {}
 
-    static Instant time(long timeS) {
+    public static Instant time(long timeS) {
         return Instant.ofEpochSecond(timeS);
     }
 

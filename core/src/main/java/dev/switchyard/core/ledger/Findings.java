@@ -1,5 +1,8 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.ledger.reply.Finding;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;

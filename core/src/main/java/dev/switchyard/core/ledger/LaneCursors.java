@@ -1,5 +1,7 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LogCount;

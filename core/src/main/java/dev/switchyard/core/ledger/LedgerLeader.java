@@ -1,7 +1,7 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.Log;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Window;

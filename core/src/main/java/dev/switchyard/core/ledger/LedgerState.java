@@ -1,6 +1,8 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.Log;
+import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.BucketSet;

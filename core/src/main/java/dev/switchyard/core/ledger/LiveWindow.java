@@ -1,6 +1,10 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.ShardReport.Mark;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.ledger.table.Share;
+import dev.switchyard.core.ledger.table.SpillTable;
 import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;

@@ -1,6 +1,8 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LogCount;

@@ -1,5 +1,8 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.ledger.table.Share;
+import dev.switchyard.core.ledger.table.SpillTable;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;

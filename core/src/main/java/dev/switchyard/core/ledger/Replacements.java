@@ -1,5 +1,9 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.ledger.table.Share;
+import dev.switchyard.core.ledger.table.SpillTable;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;

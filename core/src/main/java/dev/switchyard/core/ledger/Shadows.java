@@ -1,5 +1,10 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.ledger.table.Share;
+import dev.switchyard.core.ledger.table.SpillTable;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;

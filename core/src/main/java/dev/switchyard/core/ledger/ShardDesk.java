@@ -3,6 +3,8 @@ package dev.switchyard.core.ledger;
 import dev.switchyard.core.ledger.ShardReport.LaneReport;
 import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.ledger.ShardReportReply.LaneStanding;
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.LedgerVitals;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,9 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.ledger.reply.Breach;
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.Finding;
+import dev.switchyard.core.ledger.reply.LedgerVitals;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Window;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.ShardReport.LaneReport;
 import dev.switchyard.core.ledger.ShardReportReply.LaneStanding;
+import dev.switchyard.core.ledger.reply.LedgerVitals;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;

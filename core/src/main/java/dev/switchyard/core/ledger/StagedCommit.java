@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.spill.Run;
 import dev.switchyard.core.spill.Source;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.control.Status;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ControlClient;

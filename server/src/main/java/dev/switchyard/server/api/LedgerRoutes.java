@@ -1,8 +1,8 @@
 package dev.switchyard.server.api;
 
-import dev.switchyard.core.ledger.Comparison;
-import dev.switchyard.core.ledger.LedgerSummary;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.protocol.Durations;

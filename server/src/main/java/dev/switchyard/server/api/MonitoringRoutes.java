@@ -1,6 +1,6 @@
 package dev.switchyard.server.api;
 
-import dev.switchyard.core.control.ClockTrouble;
+import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Response;

@@ -1,7 +1,7 @@
 package dev.switchyard.server.audit;
 
-import dev.switchyard.core.ledger.Comparison;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.protocol.Durations;
 import java.math.BigDecimal;
 import java.time.Instant;

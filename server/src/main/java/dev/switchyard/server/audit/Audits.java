@@ -1,10 +1,10 @@
 package dev.switchyard.server.audit;
 
-import dev.switchyard.core.ledger.Differences;
-import dev.switchyard.core.ledger.Origin;
-import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.Totals;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.Totals;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.BucketSet;

@@ -1,9 +1,9 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.ClockTrouble;
 import dev.switchyard.core.control.Grant;
-import dev.switchyard.core.control.Member;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.clock.ClockTrouble;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.GroupId;

@@ -1,6 +1,6 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Tokens;
+import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;

@@ -1,12 +1,12 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Change;
-import dev.switchyard.core.control.Charter;
-import dev.switchyard.core.control.ClusterClock;
 import dev.switchyard.core.control.Command;
-import dev.switchyard.core.control.ControlLeader;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Request;
+import dev.switchyard.core.control.clock.ClusterClock;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.leader.ControlLeader;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;

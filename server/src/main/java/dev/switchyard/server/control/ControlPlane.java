@@ -1,17 +1,17 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.ClockTrouble;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
 import dev.switchyard.core.control.Grant;
-import dev.switchyard.core.control.Member;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
-import dev.switchyard.core.control.Retention;
-import dev.switchyard.core.control.Roster;
-import dev.switchyard.core.control.Status;
-import dev.switchyard.core.control.Tokens;
 import dev.switchyard.core.control.TrailEntry;
+import dev.switchyard.core.control.clock.ClockTrouble;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.core.control.cluster.Tokens;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;

@@ -1,9 +1,9 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Change;
-import dev.switchyard.core.control.Charter;
-import dev.switchyard.core.control.ClusterClock;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.clock.ClusterClock;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.raft.Replica;

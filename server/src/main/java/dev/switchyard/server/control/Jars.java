@@ -1,9 +1,9 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Change;
-import dev.switchyard.core.control.FirstJob;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.control.Tokens;
+import dev.switchyard.core.control.cluster.FirstJob;
+import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;

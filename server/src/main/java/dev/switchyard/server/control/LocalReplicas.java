@@ -1,11 +1,11 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Births;
 import dev.switchyard.core.control.Command;
-import dev.switchyard.core.control.Heartbeat;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.control.ReplicaInstruction;
-import dev.switchyard.core.control.Roster;
+import dev.switchyard.core.control.balance.ReplicaInstruction;
+import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;

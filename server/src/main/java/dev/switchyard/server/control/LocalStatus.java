@@ -1,9 +1,9 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Heartbeat;
-import dev.switchyard.core.control.NodeReports;
-import dev.switchyard.core.control.Status;
-import dev.switchyard.core.control.StatusReport;
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.control.leader.StatusReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.transport.Loops;

@@ -1,8 +1,8 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.ClockNews;
-import dev.switchyard.core.control.ClockTrouble;
-import dev.switchyard.core.control.TimeWitness;
+import dev.switchyard.core.control.clock.ClockNews;
+import dev.switchyard.core.control.clock.ClockTrouble;
+import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;

@@ -1,9 +1,9 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.ClockNews;
-import dev.switchyard.core.control.Member;
-import dev.switchyard.core.control.ReplicaInstruction;
-import dev.switchyard.core.control.Roster;
+import dev.switchyard.core.control.balance.ReplicaInstruction;
+import dev.switchyard.core.control.clock.ClockNews;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;

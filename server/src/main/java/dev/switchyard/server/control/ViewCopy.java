@@ -1,8 +1,8 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Config;
-import dev.switchyard.core.control.Roster;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;

@@ -1,6 +1,6 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Heartbeat;
+import dev.switchyard.core.control.cluster.Heartbeat;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

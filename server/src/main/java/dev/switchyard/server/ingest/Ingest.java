@@ -2,7 +2,7 @@ package dev.switchyard.server.ingest;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;

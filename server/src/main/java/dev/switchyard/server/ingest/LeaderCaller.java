@@ -1,6 +1,6 @@
 package dev.switchyard.server.ingest;
 
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.routing.LeaderDirectory;

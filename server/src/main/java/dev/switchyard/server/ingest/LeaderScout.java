@@ -1,6 +1,6 @@
 package dev.switchyard.server.ingest;
 
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.routing.Claim;

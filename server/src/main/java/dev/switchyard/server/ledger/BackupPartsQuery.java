@@ -2,8 +2,8 @@ package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
-import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;

@@ -4,7 +4,7 @@ import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreSlice;
-import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.control.ClusterLink;

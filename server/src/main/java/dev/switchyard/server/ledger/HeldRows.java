@@ -1,6 +1,6 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.protocol.Bytes;
 import java.util.ArrayList;
 import java.util.List;

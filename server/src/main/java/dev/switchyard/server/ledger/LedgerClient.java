@@ -1,10 +1,10 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.ledger.LedgerSummary;
-import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Window;
 import java.time.Duration;

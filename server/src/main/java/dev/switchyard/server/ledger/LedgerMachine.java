@@ -1,14 +1,14 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.ReadBarrier;
-import dev.switchyard.core.ledger.RowSpace;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReportReply;
 import dev.switchyard.core.ledger.ShardReporter;
+import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;

@@ -1,6 +1,6 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.ledger.RowSpace.Usage;
+import dev.switchyard.core.ledger.table.RowSpace.Usage;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.server.runtime.MemoryAccount;
 import dev.switchyard.server.runtime.MemoryBudget;

@@ -1,12 +1,12 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.backup.RestoreSlice;
-import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.Offer;
-import dev.switchyard.core.ledger.Selection;
 import dev.switchyard.core.ledger.ShardReport;
-import dev.switchyard.core.ledger.WindowScan;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowScan;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Decoder;

@@ -1,7 +1,7 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.ledger.AsOf;
-import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.reply.AsOf;
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;

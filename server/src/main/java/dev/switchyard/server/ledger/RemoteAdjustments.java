@@ -3,7 +3,7 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
-import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;

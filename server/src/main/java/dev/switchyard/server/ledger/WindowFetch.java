@@ -1,8 +1,8 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.ledger.AsOf;
-import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.ledger.reply.AsOf;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;

@@ -1,7 +1,7 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.ledger.WindowRows;
-import dev.switchyard.core.ledger.WindowScan;
+import dev.switchyard.core.ledger.reply.WindowRows;
+import dev.switchyard.core.ledger.reply.WindowScan;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.Epoch;

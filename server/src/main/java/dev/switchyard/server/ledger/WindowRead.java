@@ -1,6 +1,6 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.timeline.Epoch;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.ledger.SealedStore;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.spill.Source;

@@ -1,8 +1,8 @@
 package dev.switchyard.server.metrics;
 
-import dev.switchyard.core.control.Status;
-import dev.switchyard.core.ledger.Comparison;
-import dev.switchyard.core.ledger.LedgerSummary;
+import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;

@@ -1,6 +1,6 @@
 package dev.switchyard.server.metrics;
 
-import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.LedgerClient;

@@ -1,7 +1,7 @@
 package dev.switchyard.server.metrics;
 
-import dev.switchyard.core.control.Status;
-import dev.switchyard.core.ledger.LedgerSummary;
+import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;

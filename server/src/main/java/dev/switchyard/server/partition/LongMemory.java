@@ -1,6 +1,6 @@
 package dev.switchyard.server.partition;
 
-import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.partition.Deferred;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Verdicts;

@@ -1,7 +1,7 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.block.IdentityKey;
-import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.timeline.LogCount;

@@ -1,8 +1,8 @@
 package dev.switchyard.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.switchyard.core.control.Heartbeat;
-import dev.switchyard.core.control.Heartbeat.Memory;
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.Heartbeat.Memory;
 import dev.switchyard.storage.identity.Allowance;
 import dev.switchyard.storage.identity.Holdings;
 import java.lang.management.ManagementFactory;

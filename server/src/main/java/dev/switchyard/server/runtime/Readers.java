@@ -1,6 +1,6 @@
 package dev.switchyard.server.runtime;
 
-import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.reply.Selection;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 

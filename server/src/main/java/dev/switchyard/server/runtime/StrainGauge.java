@@ -1,7 +1,7 @@
 package dev.switchyard.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.switchyard.core.control.Heartbeat.Strain;
+import dev.switchyard.core.control.cluster.Heartbeat.Strain;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;

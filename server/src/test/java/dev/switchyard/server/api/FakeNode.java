@@ -2,10 +2,10 @@ package dev.switchyard.server.api;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
-import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.Totals;
-import dev.switchyard.core.ledger.WindowRows;
-import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.Totals;
+import dev.switchyard.core.ledger.reply.WindowRows;
+import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Timeline;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.ledger.Origin;
-import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;

@@ -4,11 +4,11 @@ import static dev.switchyard.server.api.HttpPortTest.EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.switchyard.core.control.Status;
-import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.Totals;
-import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.Totals;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Verdict;

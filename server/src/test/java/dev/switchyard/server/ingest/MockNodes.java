@@ -2,10 +2,10 @@ package dev.switchyard.server.ingest;
 
 import dev.switchyard.client.ClientBuilder;
 import dev.switchyard.client.SwitchyardClient;
-import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Grant;
-import dev.switchyard.core.control.Member;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;

@@ -2,7 +2,7 @@ package dev.switchyard.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.control.Heartbeat.Memory;
+import dev.switchyard.core.control.cluster.Heartbeat.Memory;
 import dev.switchyard.server.runtime.IdentityRoom.Disk;
 import dev.switchyard.server.runtime.IdentityRoom.Machine;
 import dev.switchyard.storage.identity.Allowance;

@@ -2,7 +2,7 @@ package dev.switchyard.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.control.Heartbeat.Strain;
+import dev.switchyard.core.control.cluster.Heartbeat.Strain;
 import org.junit.jupiter.api.Test;
 
 class StrainGaugeTest {

@@ -1,7 +1,7 @@
 package dev.switchyard.simulator.check;
 
-import dev.switchyard.core.ledger.Total;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.Total;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.switchyard.simulator.check;
 
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.JobVersion;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;

@@ -1,8 +1,8 @@
 package dev.switchyard.simulator.check;
 
 import dev.switchyard.core.control.Change;
-import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;

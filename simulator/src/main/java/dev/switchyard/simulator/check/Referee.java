@@ -1,19 +1,19 @@
 package dev.switchyard.simulator.check;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.switchyard.core.control.Births;
 import dev.switchyard.core.control.Change;
-import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
-import dev.switchyard.core.ledger.AsOf;
+import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
-import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.ledger.WindowRows;
-import dev.switchyard.core.ledger.WindowView;
+import dev.switchyard.core.ledger.reply.AsOf;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowRows;
+import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;

@@ -1,6 +1,6 @@
 package dev.switchyard.simulator.check;
 
-import dev.switchyard.core.ledger.Comparison;
+import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Partitioner;

@@ -1,6 +1,6 @@
 package dev.switchyard.simulator.check;
 
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.core.control.Births;
 import dev.switchyard.core.control.Change;
-import dev.switchyard.core.control.Charter;
 import dev.switchyard.core.control.ControlState;
-import dev.switchyard.core.control.Roster;
+import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;

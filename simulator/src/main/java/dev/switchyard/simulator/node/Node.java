@@ -1,12 +1,12 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.core.control.ClockNews;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.ControlState;
-import dev.switchyard.core.control.Heartbeat;
-import dev.switchyard.core.control.Member;
-import dev.switchyard.core.control.Retention;
-import dev.switchyard.core.control.TimeWitness;
+import dev.switchyard.core.control.clock.ClockNews;
+import dev.switchyard.core.control.clock.TimeWitness;
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Timeline;

@@ -2,8 +2,8 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.Log;
 import dev.switchyard.core.block.IdentityKey;
-import dev.switchyard.core.control.Births;
-import dev.switchyard.core.control.Charter;
+import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.ledger.Cursors;

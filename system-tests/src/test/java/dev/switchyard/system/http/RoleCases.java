@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Grant;
-import dev.switchyard.core.control.Tokens;
+import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.system.TestCluster;
 import java.time.Instant;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.ledger.Selection;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;

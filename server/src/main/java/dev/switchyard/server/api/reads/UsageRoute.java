@@ -1,7 +1,7 @@
 package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.CalendarPeriod;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;

@@ -1,6 +1,6 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;

@@ -1,8 +1,8 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.ledger.Origin;
-import dev.switchyard.core.ledger.WindowHeader;
-import dev.switchyard.core.ledger.WindowRows;
+import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.http.Problem;

@@ -1,7 +1,7 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.ledger.Origin;
-import dev.switchyard.core.ledger.Selection;
+import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Partitioner;

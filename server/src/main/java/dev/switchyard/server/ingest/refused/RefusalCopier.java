@@ -1,6 +1,6 @@
 package dev.switchyard.server.ingest.refused;
 
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.transport.Rpc;

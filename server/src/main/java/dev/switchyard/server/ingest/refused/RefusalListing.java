@@ -2,7 +2,7 @@ package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.client.api.RefusedEvents;
-import dev.switchyard.core.control.Member;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.server.ingest.refused.RefusalPage.Entry;

@@ -1,0 +1,159 @@
+package dev.switchyard.core.control.clock;
+
+import dev.switchyard.core.control.Words;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real time, as a few nodes' wall clocks tell it and any node's elapsed time confirms. Each time in here is kept as
+ * an offset from the monotonic clock.
+ *
+ * <p>An odd number of clocks give their median. With an even number, the time so far, carried on by the monotonic clock,
+ * is the deciding vote. So with two clocks of which one is wrong, the time either runs on or moves toward the right one.
+ *
+ * <p>A clock has a vote only if some {@link TimeWitness} agrees with it. With too few such clocks, the time runs on by
+ * the witnesses. If there is none, every machine has restarted, and a jump looks like an outage.
+ */
+public final class ClusterClock {
+    /** Clocks this close agree. */
+    static final long AGREEMENT_MS = 1000;
+    /** A larger step is a jump. A witness can be off by as much as two clocks that agree. */
+    private static final long JUMP_MS = 2 * AGREEMENT_MS;
+    /** The longest outage that ends by itself when no node can vouch for its length. */
+    private static final long UNVOUCHED_MS = 6 * 3_600_000;
+    /** Time for an operator to read the command, look at a watch and paste it. */
+    private static final long CONFIRMATION_MS = 15 * 60_000;
+
+    private OptionalLong offsetMs = OptionalLong.empty();
+    private OptionalLong votedMs = OptionalLong.empty();
+    private OptionalLong confirmedMs = OptionalLong.empty();
+    private ClockNews.Basis basis = ClockNews.Basis.GUESS;
+    private @Nullable ClockTrouble trouble;
+
+    /**
+     * What nodes have said.
+     *
+     * @param clocksMs the timekeepers' wall clocks
+     * @param witnessesMs the time by each node's witness
+     * @param complete whether every node has had time to speak
+     */
+    public record Readings(List<Long> clocksMs, List<Long> witnessesMs, boolean complete) {}
+
+    /** A replica that does not lead keeps time by the ticks, in case it comes to lead with too few clocks. */
+    public void sawTick(long tickS, long nowMs) {
+        offsetMs = OptionalLong.of(tickS * 1000 - nowMs);
+        confirmedMs = OptionalLong.empty();
+    }
+
+    public void vote(Readings readings, long logTimeS, long nowMs) {
+        votedMs = median(readings.clocksMs());
+        long loggedMs = logTimeS * 1000 - nowMs;
+        boolean confirmed = isVoteNear(confirmedMs);
+        trouble = null;
+        if (confirmed) {
+            offsetMs = votedMs;
+        } else if (!readings.witnessesMs().isEmpty()) {
+            offsetMs = OptionalLong.of(witnessed(readings));
+        } else if (logTimeS > 0 && votedMs.isPresent() && votedMs.getAsLong() - loggedMs > UNVOUCHED_MS) {
+            trouble = ClockTrouble.longOutage(votedMs.getAsLong() - loggedMs, voted(nowMs));
+        } else if (votedMs.isPresent() && (readings.complete() || logTimeS == 0)) {
+            offsetMs = votedMs;
+        }
+        basis = ClockNews.Basis.GUESS;
+        if (offsetMs.isPresent() && trouble == null) {
+            assess(readings, loggedMs - offsetMs.getAsLong(), confirmed, nowMs);
+        }
+    }
+
+    /** The vote of the clocks that have not jumped, or else the witnesses' own time. */
+    private long witnessed(Readings readings) {
+        List<Long> witnessesMs = readings.witnessesMs().stream().sorted().toList();
+        long middleMs = witnessesMs.get((witnessesMs.size() - 1) / 2);
+        List<Long> steadyMs = readings.clocksMs().stream()
+                .filter(clockMs -> isNear(clockMs, witnessesMs))
+                .toList();
+        // A witness is never ahead, but may be heard late.
+        return median(steadyMs).orElse(Math.max(middleMs, offsetMs.orElse(middleMs)));
+    }
+
+    private void assess(Readings readings, long behindLogMs, boolean confirmed, long nowMs) {
+        boolean firm = votedMs.isPresent() && isFirm(readings.clocksMs());
+        boolean behindLog = behindLogMs > JUMP_MS;
+        if (firm && !isVoteNear(offsetMs) && !readings.witnessesMs().isEmpty()) {
+            trouble = ClockTrouble.jumped(votedMs.getAsLong() - offsetMs.getAsLong(), voted(nowMs));
+        } else if (behindLog) {
+            trouble = ClockTrouble.aheadOfClocks(behindLogMs);
+        }
+        if (isNear(offsetMs.getAsLong(), readings.witnessesMs())) {
+            basis = ClockNews.Basis.WITNESSES;
+        } else if (firm && isVoteNear(offsetMs) && (confirmed || !behindLog)) {
+            basis = ClockNews.Basis.CLOCKS;
+        }
+    }
+
+    /** Why an operator's word that it is now this time does not bear out the clocks; null if it does. */
+    @Nullable
+    public String objection(Instant said, long nowMs) {
+        if (votedMs.isEmpty()) {
+            return "control hears too few clocks; start the nodes that are down";
+        }
+        Instant voted = voted(nowMs);
+        return said.isAfter(voted.minusMillis(CONFIRMATION_MS)) && said.isBefore(voted.plusMillis(CONFIRMATION_MS))
+                ? null
+                : "the nodes' clocks say " + voted + ", not " + said + "; put them right, or give the present time";
+    }
+
+    /** From now on the clocks are believed, for as long as they make no further jump. */
+    public void confirm(Instant said, long nowMs) {
+        if (objection(said, nowMs) == null) {
+            confirmedMs = votedMs;
+        }
+    }
+
+    /** Empty until there has been a tick or enough clocks. */
+    public OptionalLong offsetMs() {
+        return offsetMs;
+    }
+
+    @Nullable
+    public ClockTrouble trouble() {
+        return trouble;
+    }
+
+    public ClockNews news(long nowMs) {
+        return new ClockNews(nowMs + offsetMs.orElse(0), basis, trouble);
+    }
+
+    private OptionalLong median(List<Long> clocksMs) {
+        List<Long> votes = new ArrayList<>(clocksMs);
+        if (votes.size() < 2 || (offsetMs.isEmpty() && !isFirm(votes))) {
+            return OptionalLong.empty();
+        }
+        if (votes.size() % 2 == 0 && offsetMs.isPresent()) {
+            votes.add(offsetMs.getAsLong());
+        }
+        Collections.sort(votes);
+        return OptionalLong.of(votes.get((votes.size() - 1) / 2));
+    }
+
+    /** Whether two or more clocks give the right time though one of them is wrong. */
+    private static boolean isFirm(List<Long> clocksMs) {
+        return clocksMs.size() > 2 || Math.abs(clocksMs.get(0) - clocksMs.get(1)) <= AGREEMENT_MS;
+    }
+
+    private boolean isVoteNear(OptionalLong timeMs) {
+        return votedMs.isPresent() && timeMs.isPresent() && isNear(votedMs.getAsLong(), List.of(timeMs.getAsLong()));
+    }
+
+    private static boolean isNear(long timeMs, List<Long> othersMs) {
+        return othersMs.stream().anyMatch(otherMs -> Math.abs(timeMs - otherMs) <= JUMP_MS);
+    }
+
+    private Instant voted(long nowMs) {
+        return Words.time(Math.floorDiv(nowMs + votedMs.getAsLong(), 1000));
+    }
+}

@@ -1,0 +1,62 @@
+package dev.switchyard.core.control.cluster;
+
+import dev.switchyard.protocol.Settings;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What every node of a cluster is given: made once, when the cluster is founded, and secret.
+ *
+ * @param peerSecret what nodes show each other
+ * @param operatorTokenHash SHA-256, in hex, of the first operator token
+ * @param retention the first retention; the operator can change it later
+ * @param tls whether every port speaks TLS
+ * @param awaitsRestore whether it continues the history of an earlier cluster, from a backup
+ */
+public record Charter(
+        int format,
+        String clusterId,
+        String peerSecret,
+        long fingerprintKeyHigh,
+        long fingerprintKeyLow,
+        String operatorTokenHash,
+        Settings settings,
+        Retention retention,
+        boolean tls,
+        List<Member> founders,
+        boolean awaitsRestore,
+        FirstJob firstJob) {
+    /** The newest that this release reads. */
+    public static final int FORMAT = 3;
+
+    public Charter {
+        firstJob = Objects.requireNonNullElse(firstJob, FirstJob.STOCK);
+    }
+
+    /** Of a cluster with no past, and the stock job. */
+    public Charter(
+            int format,
+            String clusterId,
+            String peerSecret,
+            long fingerprintKeyHigh,
+            long fingerprintKeyLow,
+            String operatorTokenHash,
+            Settings settings,
+            Retention retention,
+            boolean tls,
+            List<Member> founders) {
+        this(
+                format,
+                clusterId,
+                peerSecret,
+                fingerprintKeyHigh,
+                fingerprintKeyLow,
+                operatorTokenHash,
+                settings,
+                retention,
+                tls,
+                founders,
+                false,
+                FirstJob.STOCK);
+    }
+}

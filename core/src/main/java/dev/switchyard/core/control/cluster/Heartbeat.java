@@ -1,0 +1,99 @@
+package dev.switchyard.core.control.cluster;
+
+import dev.switchyard.core.control.clock.TimeWitness;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.ReplicaStatus;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node tells control, about once a second.
+ *
+ * @param wallMs its wall clock
+ * @param configRevision that of its copy
+ * @param diskLow whether its partitions refuse events for lack of room
+ * @param memory for identities
+ * @param strain null where nothing measures it
+ * @param warmingUp whether it is still compiling the code that a partition's leader runs
+ * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
+ * @param witnessedMs the time by its {@link TimeWitness}; null if that cannot tell
+ * @param certificateExpires null without TLS
+ * @param process differs with each start of the node
+ */
+public record Heartbeat(
+        Member member,
+        long wallMs,
+        long configRevision,
+        List<ReplicaStatus> replicas,
+        List<WorkerReport> workers,
+        boolean diskLow,
+        Memory memory,
+        Remembered remembered,
+        @Nullable Strain strain,
+        boolean warmingUp,
+        List<String> limitsReached,
+        @Nullable Long witnessedMs,
+        @Nullable Instant certificateExpires,
+        long process) {
+    /** A move copies a whole log, so few run into a node at once. */
+    public static final int MOVES_INTO_A_NODE = 2;
+
+    public enum Memory {
+        SPARE,
+        /** It could not hold the replicas that would be moved to it. */
+        TIGHT,
+        FULL
+    }
+
+    /**
+     * How far back all of its replicas know identities; 0 where they have lost none.
+     *
+     * @param sinceS those accepted from this log time on are found whatever their time
+     * @param certainSinceS none of an event with this time or a later one is forgotten
+     */
+    public record Remembered(long sinceS, long certainSinceS) {
+        public static final Remembered ALL = new Remembered(0, 0);
+    }
+
+    /**
+     * @param cpu the busy share of its machine's cores in the last few seconds
+     * @param slow whether its leaders have kept most senders waiting for those seconds
+     * @param slowOfLate whether they have within the last minute, or longer ago if it keeps happening
+     */
+    public record Strain(double cpu, boolean slow, boolean slowOfLate) {
+        /** Stands for a node that does not say. */
+        public static final Strain UNKNOWN = new Strain(-1, false, false);
+    }
+
+    /** Whether a node with these replicas has no use for workers yet: it leads nothing, and is given nothing to lead. */
+    public static boolean onlyCatchesUp(String node, List<ReplicaStatus> replicas) {
+        return !replicas.stream().allMatch(ReplicaStatus::current)
+                && replicas.stream().noneMatch(replica -> replica.leading() || node.equals(replica.leader()));
+    }
+
+    /** Of a node with room. */
+    public Heartbeat(
+            Member member,
+            long wallMs,
+            @Nullable Long witnessedMs,
+            long configRevision,
+            List<ReplicaStatus> replicas,
+            List<WorkerReport> workers) {
+        this(
+                member,
+                wallMs,
+                configRevision,
+                replicas,
+                workers,
+                false,
+                Memory.SPARE,
+                Remembered.ALL,
+                null,
+                false,
+                List.of(),
+                witnessedMs,
+                null,
+                0);
+    }
+}

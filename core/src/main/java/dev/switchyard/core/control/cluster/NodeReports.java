@@ -1,0 +1,177 @@
+package dev.switchyard.core.control.cluster;
+
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.ReplicaStatus;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes have lately said of themselves. It is not replicated: a new leader starts with none. Times are monotonic. */
+public final class NodeReports {
+    public static final long DOWN_AFTER_MS = 3000;
+
+    private final long startedMs;
+    private final Map<String, Heard> heard = new LinkedHashMap<>();
+    /** Kept apart from {@link #heard}, because every answer to every node lists them. */
+    private final Set<String> full = new TreeSet<>();
+
+    public record Heard(Heartbeat beat, Map<GroupId, ReplicaStatus> replicas, long atMs, long upSinceMs) {
+        public long clockOffsetMs() {
+            return beat.wallMs() - atMs;
+        }
+    }
+
+    /** A group's leader, and what it says. */
+    public record Lead(String node, ReplicaStatus status) {}
+
+    public NodeReports(long nowMs) {
+        startedMs = nowMs;
+    }
+
+    public void hear(Heartbeat beat, long nowMs) {
+        Map<GroupId, ReplicaStatus> replicas = new HashMap<>();
+        beat.replicas().forEach(replica -> replicas.put(replica.group(), replica));
+        Heard before = up(beat.member().name(), nowMs);
+        heard.put(beat.member().name(), new Heard(beat, replicas, nowMs, before == null ? nowMs : before.upSinceMs()));
+        if (beat.memory() == Heartbeat.Memory.FULL) {
+            full.add(beat.member().name());
+        } else {
+            full.remove(beat.member().name());
+        }
+    }
+
+    /** Each witness's time less the monotonic clock. What a node has said stays true when it goes down. */
+    public List<Long> witnessesMs() {
+        return heard.values().stream()
+                .filter(last -> last.beat().witnessedMs() != null)
+                .map(last -> Objects.requireNonNull(last.beat().witnessedMs()) - last.atMs())
+                .toList();
+    }
+
+    /** The nodes that are up and have no memory for more identities. */
+    public List<String> full(long nowMs) {
+        return full.stream().filter(node -> up(node, nowMs) != null).toList();
+    }
+
+    /** Null if the node is down. */
+    @Nullable
+    public Heard up(String node, long nowMs) {
+        Heard last = heard.get(node);
+        return last != null && nowMs - last.atMs() < DOWN_AFTER_MS ? last : null;
+    }
+
+    public List<Heard> allUp(long nowMs) {
+        return heard.values().stream()
+                .filter(last -> nowMs - last.atMs() < DOWN_AFTER_MS)
+                .toList();
+    }
+
+    public boolean allCurrent(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null && last.beat().replicas().stream().allMatch(ReplicaStatus::current);
+    }
+
+    /** A build that cannot be loaded is not waited for. */
+    public boolean workersLoaded(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null
+                && last.beat().workers().stream().allMatch(worker -> worker.ready() || worker.loadError() != null);
+    }
+
+    public boolean diskLow(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null && last.beat().diskLow();
+    }
+
+    public boolean shortOfMemory(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        Heartbeat.Memory memory = last == null ? null : last.beat().memory();
+        return memory == Heartbeat.Memory.TIGHT || memory == Heartbeat.Memory.FULL;
+    }
+
+    public long upForMs(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last == null ? 0 : nowMs - last.upSinceMs();
+    }
+
+    public boolean warmingUp(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null && last.beat().warmingUp();
+    }
+
+    public Heartbeat.Strain strain(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return Objects.requireNonNullElse(last == null ? null : last.beat().strain(), Heartbeat.Strain.UNKNOWN);
+    }
+
+    public long silentMs(String node, long nowMs) {
+        Heard last = heard.get(node);
+        return nowMs - (last == null ? startedMs : last.atMs());
+    }
+
+    /** Whether a node has been silent for less than that, and others have had to take over groups that it led. */
+    public boolean failingOver(Roster roster, Map<GroupId, Lead> leaders, long withinMs, long nowMs) {
+        return roster.seats().keySet().stream()
+                .filter(node -> silentMs(node, nowMs) < withinMs)
+                .anyMatch(node -> !heard.containsKey(node) || isDeposed(heard.get(node), leaders));
+    }
+
+    private static boolean isDeposed(Heard node, Map<GroupId, Lead> leaders) {
+        return node.beat().replicas().stream().filter(ReplicaStatus::leading).anyMatch(claim -> {
+            Lead lead = leaders.get(claim.group());
+            return lead == null || !lead.node().equals(node.beat().member().name());
+        });
+    }
+
+    /** Whether every node has either spoken or had time to. */
+    public boolean complete(Roster roster, long nowMs) {
+        return nowMs - startedMs >= DOWN_AFTER_MS
+                || heard.keySet().containsAll(roster.seats().keySet());
+    }
+
+    @Nullable
+    public ReplicaStatus replica(GroupId group, String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last == null ? null : last.replicas().get(group);
+    }
+
+    public boolean current(GroupId group, String node, long nowMs) {
+        ReplicaStatus status = replica(group, node, nowMs);
+        return status != null && status.current();
+    }
+
+    @Nullable
+    public WorkerReport worker(Lane lane, String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last == null
+                ? null
+                : last.beat().workers().stream()
+                        .filter(w -> w.lane().equals(lane))
+                        .findAny()
+                        .orElse(null);
+    }
+
+    /** Of two nodes that claim a group, the one with the higher term leads it. */
+    public Map<GroupId, Lead> leaders(long nowMs) {
+        Map<GroupId, Lead> leaders = new HashMap<>();
+        for (Heard node : allUp(nowMs)) {
+            for (ReplicaStatus status : node.beat().replicas()) {
+                if (status.leading()) {
+                    leaders.merge(
+                            status.group(),
+                            new Lead(node.beat().member().name(), status),
+                            (one, other) ->
+                                    one.status().term() >= other.status().term() ? one : other);
+                }
+            }
+        }
+        return leaders;
+    }
+}

@@ -1,0 +1,62 @@
+package dev.switchyard.core.control.cluster;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Which nodes suit a group: different machines first, then different zones, then the least loaded. */
+public final class Placement {
+    public static final int REPLICAS = 3;
+
+    private Placement() {}
+
+    /** Every founder computes this from the charter, so it is part of the stored format. */
+    static NavigableMap<GroupId, List<String>> founding(List<Member> founders, Settings settings) {
+        NavigableMap<GroupId, List<String>> placement = new TreeMap<>();
+        Map<String, Integer> load = new HashMap<>();
+        List<GroupId> groups = new ArrayList<>(List.of(GroupId.CONTROL, GroupId.LEDGER));
+        groups.addAll(settings.shardGroups());
+        IntStream.range(0, settings.logs()).mapToObj(GroupId::partition).forEach(groups::add);
+        for (GroupId group : groups) {
+            List<Member> chosen = new ArrayList<>();
+            while (chosen.size() < REPLICAS) {
+                Member next = best(group, chosen, founders, load)
+                        .orElseThrow(() -> new IllegalArgumentException("a cluster needs at least three nodes"));
+                chosen.add(next);
+                load.merge(next.name(), 1, Integer::sum);
+            }
+            placement.put(group, chosen.stream().map(Member::name).sorted().toList());
+        }
+        return placement;
+    }
+
+    /** The best node to join the others. Ties are scattered, so that a dead node's groups recover from many peers. */
+    public static Optional<Member> best(
+            GroupId group, List<Member> others, List<Member> nodes, Map<String, Integer> load) {
+        return nodes.stream()
+                .filter(node -> !others.contains(node))
+                .min(Comparator.<Member>comparingInt(node -> overlap(node, others))
+                        .thenComparingInt(node -> load.getOrDefault(node.name(), 0))
+                        .thenComparingLong(node -> Hashing.komihash5_0()
+                                .hashIntIntIntToLong(group.value(), node.name().hashCode(), 0)));
+    }
+
+    /** How much a node would share with the others' failures. */
+    public static int overlap(Member node, List<Member> others) {
+        int overlap = 0;
+        for (Member other : others) {
+            overlap += other.host().equals(node.host()) ? REPLICAS : 0;
+            overlap += node.zone() != null && node.zone().equals(other.zone()) ? 1 : 0;
+        }
+        return overlap;
+    }
+}

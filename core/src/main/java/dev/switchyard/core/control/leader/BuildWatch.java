@@ -1,0 +1,94 @@
+package dev.switchyard.core.control.leader;
+
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.JobVersion;
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Follows new builds as workers load them. */
+final class BuildWatch {
+    private static final long LOAD_LIMIT_MS = 40_000;
+
+    private final ControlState state;
+    private final NodeReports census;
+    private final Map<String, Long> sinceMs = new HashMap<>();
+
+    BuildWatch(ControlState state, NodeReports census) {
+        this.state = state;
+        this.census = census;
+    }
+
+    /** The builds that have now loaded or failed. */
+    List<Change.Loaded> verdicts(long nowMs) {
+        List<Change.Loaded> verdicts = new ArrayList<>();
+        Set<String> loading = new HashSet<>();
+        for (JobVersion version : state.config.versions()) {
+            boolean first = version.stage() == JobVersion.Stage.LOADING;
+            Build build = version.loading();
+            if (build != null) {
+                loading.add(build.id());
+                judge(version.name(), first ? version.name() : version.trialName(), build.id(), nowMs)
+                        .ifPresent(verdicts::add);
+            }
+        }
+        sinceMs.keySet().retainAll(loading);
+        return verdicts;
+    }
+
+    /** Whether every node that is {@link #atWork} runs the build under that name. */
+    boolean readyEverywhere(String name, String build, long nowMs) {
+        int up = atWork(nowMs).size();
+        return up > 0 && census.complete(state.roster, nowMs) && ready(reports(name, build, nowMs)) == up;
+    }
+
+    private Optional<Change.Loaded> judge(String version, String name, String build, long nowMs) {
+        List<WorkerReport> reports = reports(name, build, nowMs);
+        for (WorkerReport report : reports) {
+            if (report.loadError() != null || (!report.ready() && report.crashes() >= 2)) {
+                String error =
+                        Objects.requireNonNullElse(report.loadError(), "its worker dies or hangs while it loads");
+                return Optional.of(new Change.Loaded(version, build, error));
+            }
+        }
+        boolean late = nowMs - sinceMs.computeIfAbsent(build, id -> nowMs) > LOAD_LIMIT_MS;
+        // One sick machine must not keep a fix out of the cluster.
+        if (readyEverywhere(name, build, nowMs)
+                || (late && 2 * ready(reports) > atWork(nowMs).size())) {
+            return Optional.of(new Change.Loaded(version, build, null));
+        }
+        String error = "most nodes had not loaded it after " + LOAD_LIMIT_MS / 1000 + "s; see their logs";
+        return late ? Optional.of(new Change.Loaded(version, build, error)) : Optional.empty();
+    }
+
+    private List<WorkerReport> reports(String name, String build, long nowMs) {
+        return atWork(nowMs).stream()
+                .flatMap(node -> node.beat().workers().stream())
+                .filter(report ->
+                        report.lane().equals(Lane.owner(name)) && report.build().equals(build))
+                .toList();
+    }
+
+    /** A node that is catching up starts its workers afterwards, and must not delay a fix meanwhile. */
+    private List<NodeReports.Heard> atWork(long nowMs) {
+        return census.allUp(nowMs).stream()
+                .filter(node -> !Heartbeat.onlyCatchesUp(
+                        node.beat().member().name(), node.beat().replicas()))
+                .toList();
+    }
+
+    private static long ready(List<WorkerReport> reports) {
+        return reports.stream().filter(WorkerReport::ready).count();
+    }
+}

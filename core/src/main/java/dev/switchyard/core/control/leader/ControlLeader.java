@@ -1,0 +1,381 @@
+package dev.switchyard.core.control.leader;
+
+import dev.switchyard.core.Log;
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Ramp;
+import dev.switchyard.core.control.RampRules;
+import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.control.Refusal;
+import dev.switchyard.core.control.Request;
+import dev.switchyard.core.control.balance.Heirs;
+import dev.switchyard.core.control.balance.LeaderBalancer;
+import dev.switchyard.core.control.balance.LogSplitter;
+import dev.switchyard.core.control.balance.ReplicaBalancer;
+import dev.switchyard.core.control.balance.ReplicaInstruction;
+import dev.switchyard.core.control.clock.ClockNews;
+import dev.switchyard.core.control.clock.ClockTrouble;
+import dev.switchyard.core.control.clock.ClusterClock;
+import dev.switchyard.core.control.clock.TimeWitness;
+import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.control.cluster.Placement;
+import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Partitioner;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What control does for one term as leader: it ticks, takes commands, drives the plan and places replicas.
+ *
+ * <p>One thread calls it, with a monotonic clock. Its host applies each committed change to the state and then calls
+ * {@link #applied}, calls {@link #poll} when asked to, and passes on what nodes and the ledger say.
+ */
+public final class ControlLeader {
+    private static final int TIMEKEEPERS = 5;
+    private static final long CLOCK_FRESH_MS = 2500;
+    private static final long LOOK_EVERY_MS = 250;
+    private static final long BALANCE_EVERY_MS = 1000;
+    /** Long enough for heartbeats to show the last round's effect. */
+    private static final long HAND_OVER_EVERY_MS = 3000;
+
+    private static final long LEDGER_FRESH_MS = 3000;
+    private static final long TRAFFIC_FRESH_MS = 30_000;
+
+    private final Charter charter;
+    private final ControlState state;
+    private final ClusterClock clock;
+    private final Log log;
+    private final NodeReports census;
+    private final BuildWatch builds;
+    private final PlanDriver driver;
+    private final RepairDriver repairs;
+    private final CommandDesk desk;
+    private final Change.Barrier barrier;
+    private final Map<String, Member> joining = new TreeMap<>();
+    private final Map<String, List<ReplicaInstruction>> errands = new HashMap<>();
+    private @Nullable Map<String, List<GroupId>> heirs;
+    private @Nullable LedgerSummary ledger;
+    private long ledgerAtMs;
+    private long @Nullable [] traffic;
+    private long trafficAtMs;
+    private long nowMs;
+    private long tickedS;
+    private boolean pastBarrier;
+    private long lookAtMs;
+    private long balanceAtMs;
+    private long handOverAtMs;
+
+    public ControlLeader(Charter charter, ControlState state, ClusterClock clock, Log log, long nowMs) {
+        this.charter = charter;
+        this.state = state;
+        this.clock = clock;
+        this.log = log;
+        this.nowMs = nowMs;
+        barrier = new Change.Barrier(nowMs);
+        census = new NodeReports(nowMs);
+        builds = new BuildWatch(state, census);
+        driver = new PlanDriver(state, census);
+        repairs = new RepairDriver(state, builds);
+        desk = new CommandDesk(state, census, builds, log, this::prepare, this::isRecomputing);
+        lookAtMs = balanceAtMs = handOverAtMs = nowMs;
+    }
+
+    /** Does whatever is due, and returns the time by which it must be called again. */
+    public long poll(long nowMs) {
+        this.nowMs = nowMs;
+        long nextTickMs = tick();
+        if (nowMs >= lookAtMs) {
+            lookAtMs = nowMs + LOOK_EVERY_MS;
+            builds.verdicts(nowMs).forEach(this::propose);
+            Optional<Change> planned = driver.next(recentLedger(), recentTraffic(), nowMs);
+            repairs.next(recentLedger(), nowMs).or(() -> planned).ifPresent(this::propose);
+            desk.poll(nowMs);
+        }
+        if (nowMs >= balanceAtMs) {
+            balanceAtMs = nowMs + BALANCE_EVERY_MS;
+            balance();
+        }
+        return Math.min(nextTickMs, lookAtMs);
+    }
+
+    public void applied(Change change, long nowMs) {
+        this.nowMs = nowMs;
+        if (change instanceof Change.Order order) {
+            if (order.request().command() instanceof Command.ConfirmTime confirmed && order.objection() == null) {
+                clock.confirm(confirmed.time(), nowMs);
+            }
+            desk.applied(order, nowMs);
+        } else if (change.equals(barrier)) {
+            pastBarrier = true;
+        } else if (change instanceof Change.Moves) {
+            orderMoves();
+        }
+    }
+
+    /** Takes a heartbeat, and returns why the node may not join, or null if it may. */
+    public @Nullable String hear(Heartbeat beat, long receivedMs) {
+        Member member = beat.member();
+        Roster.Seat seat = state.roster.seats().get(member.name());
+        if (seat == null || !seat.member().equals(member)) {
+            if (seat != null
+                    && !seat.member().peerAddress().equals(member.peerAddress())
+                    && census.silentMs(member.name(), receivedMs) < NodeReports.DOWN_AFTER_MS) {
+                return "a node named " + member.name() + " runs at "
+                        + seat.member().peerAddress() + "; pick another name";
+            }
+            for (Member other : state.roster.members()) {
+                if (other.peerAddress().equals(member.peerAddress())
+                        && !other.name().equals(member.name())) {
+                    return member.peerAddress() + " belongs to " + other.name()
+                            + "; start under that name, or remove it first";
+                }
+            }
+            joining.put(member.name(), member);
+            return null;
+        }
+        if (!seat.started()) {
+            joining.put(member.name(), member);
+        }
+        census.hear(beat, receivedMs);
+        return null;
+    }
+
+    /** What a node should now do for the groups that it leads. Each is handed out once. */
+    public List<ReplicaInstruction> takeErrands(String node) {
+        return Objects.requireNonNullElse(errands.remove(node), List.of());
+    }
+
+    /** The groups in which a node should stand first, if their leaders are lost; null until every node has had time to speak. */
+    public @Nullable List<GroupId> heirships(String node) {
+        return heirs == null ? null : heirs.getOrDefault(node, List.of());
+    }
+
+    /** For every node's {@link TimeWitness}. */
+    public ClockNews clockNews(long nowMs) {
+        return clock.news(nowMs);
+    }
+
+    /** A partition takes no events while it has a replica on one of these, since a follower remembers them too. */
+    public List<String> fullNodes(long nowMs) {
+        return census.full(nowMs);
+    }
+
+    public boolean watchesLedger() {
+        return state.config.livePlan() != null || repairs.needsLedger();
+    }
+
+    /** Whether what the ledger has sealed bears on a command. */
+    public static boolean dependsOnLedger(Command command) {
+        return command instanceof Command.Retire
+                || command instanceof Command.Waive
+                || (command instanceof Command.Patch patch && patch.recompute())
+                || (command instanceof Command.Rollback rollback && rollback.recompute());
+    }
+
+    /** Needed every second while it {@link #watchesLedger}, and just before {@link #status} and a command that depends on it. */
+    public void observe(LedgerSummary summary, long nowMs) {
+        ledger = summary;
+        ledgerAtMs = nowMs;
+    }
+
+    /** Needed every few seconds while there is a plan, and just before {@code ramp set} and {@link #preview}. */
+    public void observeTraffic(long[] byBucket, long nowMs) {
+        traffic = byBucket;
+        trafficAtMs = nowMs;
+    }
+
+    /** The reply comes at most once, and not at all if this leader is deposed first. */
+    public void execute(Request request, Consumer<Outcome> reply, long nowMs) {
+        this.nowMs = nowMs;
+        desk.take(request, reply);
+    }
+
+    public Outcome preview(Command.RampStart plan, long nowMs) {
+        this.nowMs = nowMs;
+        try {
+            long[] recent = Objects.requireNonNullElse(recentTraffic(), new long[Partitioner.BUCKETS]);
+            return Outcome.done("nothing has moved", Previewer.preview(state, plan, recent));
+        } catch (Refusal refusal) {
+            return Outcome.refused(refusal.reason());
+        }
+    }
+
+    /** Whether every node that may be up has spoken since then, so that a status would be up to date. */
+    public boolean heardAllSince(long askedMs, long nowMs) {
+        return census.complete(state.roster, nowMs)
+                && census.allUp(nowMs).stream().allMatch(node -> node.atMs() >= askedMs);
+    }
+
+    public Status status(long askedMs, long nowMs) {
+        this.nowMs = nowMs;
+        long offsetMs = clock.offsetMs().orElse(0);
+        return new StatusReport(
+                        charter,
+                        state.timeline,
+                        state.config,
+                        state.roster,
+                        census,
+                        recentLedger(),
+                        offsetMs,
+                        clock.trouble(),
+                        nowMs)
+                .status(askedMs, driver.waiting(), null);
+    }
+
+    private long tick() {
+        if (state.timeS() == 0 && !pastBarrier) {
+            // The first tick may be any time at all, so make sure that the log holds no earlier one.
+            propose(barrier);
+            return Long.MAX_VALUE;
+        }
+        Roster roster = state.roster;
+        List<Long> clocksMs = Stream.concat(roster.nodesOf(GroupId.CONTROL).stream(), roster.seats().keySet().stream())
+                .distinct()
+                .limit(TIMEKEEPERS)
+                .map(node -> census.up(node, nowMs))
+                .filter(heard -> heard != null && nowMs - heard.atMs() < CLOCK_FRESH_MS)
+                .map(heard -> Objects.requireNonNull(heard).clockOffsetMs())
+                .toList();
+        clock.vote(
+                new ClusterClock.Readings(clocksMs, census.witnessesMs(), census.complete(roster, nowMs)),
+                Math.max(tickedS, state.timeS()),
+                nowMs);
+        ClockTrouble trouble = clock.trouble();
+        if (clock.offsetMs().isEmpty() || (trouble != null && trouble.stopped())) {
+            return Long.MAX_VALUE;
+        }
+        long timeMs = nowMs + clock.offsetMs().getAsLong();
+        long timeS = Math.floorDiv(timeMs, 1000);
+        if (timeS > Math.max(tickedS, state.timeS())) {
+            tickedS = timeS;
+            propose(new Change.Tick(timeS));
+        }
+        return nowMs + 1000 - Math.floorMod(timeMs, 1000);
+    }
+
+    private void balance() {
+        if (!joining.isEmpty()) {
+            propose(new Change.Joined(List.copyOf(joining.values())));
+            joining.clear();
+        }
+        if (!census.complete(state.roster, nowMs)) {
+            return;
+        }
+        place().ifPresent(this::propose);
+        heirs = new Heirs(state.roster, census, nowMs).byNode();
+        if (nowMs >= handOverAtMs) {
+            errands.clear();
+            errands.putAll(new LeaderBalancer(charter.settings(), state.timeS(), state.roster, census, nowMs).plan());
+            if (errands.values().stream().anyMatch(ofNode -> !ofNode.isEmpty())) {
+                handOverAtMs = nowMs + HAND_OVER_EVERY_MS;
+            }
+        }
+        orderMoves();
+    }
+
+    /** A new log is founded from its parent's replicas, so nothing moves during a split. */
+    private Optional<? extends Change> place() {
+        LogSplitter splitter = new LogSplitter(charter, state, census, nowMs);
+        Births births = state.roster.births();
+        if (births != null) {
+            return splitter.born(births);
+        }
+        Optional<Change.Moves> moves = new ReplicaBalancer(state.roster, census, nowMs).plan();
+        return moves.isEmpty() && state.roster.moves().isEmpty() && state.timeS() > 0 ? splitter.split() : moves;
+    }
+
+    private void orderMoves() {
+        errands.values().forEach(unsent -> unsent.removeIf(errand -> errand.moveTo() != null));
+        new TreeMap<>(census.leaders(nowMs)).forEach((group, lead) -> {
+            // A move that was given up halfway leaves a fourth replica.
+            if (state.roster.moves().containsKey(group) || lead.status().nodes().size() > Placement.REPLICAS) {
+                errands.computeIfAbsent(lead.node(), node -> new ArrayList<>())
+                        .add(new ReplicaInstruction(group, state.roster.goalOf(group), null));
+            }
+        });
+    }
+
+    /** Adds to a command what the state machine cannot know. */
+    private Change.Order prepare(Request request) {
+        BucketSet buckets = null;
+        String objection = null;
+        if (request.command() instanceof Command.RampSet set) {
+            long[] recent = recentTraffic();
+            if (recent == null && set.by() == Command.By.TRAFFIC && set.percent() > 0 && set.percent() < 100) {
+                objection = "the ledger does not answer, so the traffic is unknown; try again, or use --by buckets";
+            }
+            buckets = BucketPicker.pick(
+                    RampRules.inContext(state.config, set),
+                    state.timeline.routing().newest().buckets(Lane.owner(set.version())),
+                    RampRules.percentSoFar(state.config),
+                    Objects.requireNonNullElse(recent, new long[Partitioner.BUCKETS]));
+        } else if (request.command() instanceof Command.Retire retire) {
+            objection = RetirementCheck.objection(state.timeline, retire.version(), state.settings, recentLedger());
+            objection = objection != null
+                    ? objection
+                    : RetirementCheck.duty(state.timeline, retire.version(), state.settings, recentLedger());
+        } else if (request.command() instanceof Command.RemoveNode remove && census.up(remove.node(), nowMs) != null) {
+            objection = remove.node() + " is running and would join again; stop it first";
+        } else if (request.command() instanceof Command.ConfirmTime confirmed) {
+            objection = clock.objection(confirmed.time(), nowMs);
+        }
+        LedgerSummary seen = dependsOnLedger(request.command()) ? recentLedger() : null;
+        String recomputed = recomputedBy(request.command());
+        Map<String, Long> sealedS = seen == null ? null : seen.sealing().sealedS();
+        if (seen != null && recomputed != null) {
+            sealedS = seen.sealing().sealedOf(recomputed);
+            if (isRecomputing(recomputed) && new Recomputes(state.timeline, state.settings).hold(recomputed) == null) {
+                objection = recomputed + "'s windows are just being replaced; try again in a moment";
+            }
+        }
+        return new Change.Order(request, state.config.revision(), buckets, objection, sealedS, true);
+    }
+
+    private @Nullable String recomputedBy(Command command) {
+        if (command instanceof Command.Patch patch && patch.recompute()) {
+            return patch.version();
+        }
+        Ramp ramp = state.config.ramp();
+        return command instanceof Command.Rollback rollback && rollback.recompute() && ramp != null
+                ? ramp.candidate()
+                : null;
+    }
+
+    /** Also if the ledger has not said lately. */
+    private boolean isRecomputing(String version) {
+        LedgerSummary seen = recentLedger();
+        return seen == null
+                || new Recomputes(state.timeline, state.settings).isUnderWay(version, seen.epoch(), seen.sealing());
+    }
+
+    /** Whatever calls for one of these changes is still so at the next look, so a lost one needs no retry. */
+    private void propose(Change change) {
+        log.append(change.encode(), () -> {});
+    }
+
+    private @Nullable LedgerSummary recentLedger() {
+        return nowMs - ledgerAtMs < LEDGER_FRESH_MS ? ledger : null;
+    }
+
+    private long @Nullable [] recentTraffic() {
+        return nowMs - trafficAtMs < TRAFFIC_FRESH_MS ? traffic : null;
+    }
+}

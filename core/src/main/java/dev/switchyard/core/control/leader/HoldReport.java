@@ -1,0 +1,70 @@
+package dev.switchyard.core.control.leader;
+
+import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.control.Words;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Says which versions' windows are guarded or being recomputed, and why any of them cannot seal. */
+record HoldReport(Recomputes known, LedgerSummary ledger, List<Status.Stuck> stuck) {
+    List<Status.Guard> guards() {
+        return known.activeGuards(ledger.sealing().sealedS()).stream()
+                .map(terms -> new Status.Guard(
+                        terms.candidate(), terms.base(), terms.expectDiff(), Words.time(known.endsAtS(terms))))
+                .toList();
+    }
+
+    List<Status.SealingWait> waits() {
+        List<Status.SealingWait> waits = new ArrayList<>();
+        known.lastOrders().forEach((version, epoch) -> {
+            if (known.isUnderWay(version, ledger.epoch(), ledger.sealing())) {
+                waits.add(new Status.SealingWait(version, recomputing(version, epoch)));
+            }
+        });
+        for (GuardTerms terms : known.activeGuards(ledger.sealing().sealedS())) {
+            String why = why(terms);
+            if (why != null) {
+                waits.add(new Status.SealingWait(terms.candidate(), why));
+            }
+        }
+        return waits;
+    }
+
+    private String recomputing(String version, Epoch epoch) {
+        long lagS = lagS(new Lane(version, Lane.Role.REPLAY, epoch.number()));
+        return "its unsealed windows are being computed again with build "
+                + Objects.requireNonNull(epoch.order()).build()
+                + (lagS > Guard.MAX_LAG_S
+                        ? ", which has reached "
+                                + Words.time(Math.max(
+                                        ledger.timeS() - lagS,
+                                        known.timeline().runs().get(0).firstS()))
+                        : "");
+    }
+
+    private @Nullable String why(GuardTerms terms) {
+        long lagS = lagS(terms.baseLane());
+        boolean fails = stuck.stream()
+                .anyMatch(event ->
+                        event.role() == Lane.Role.GUARD && event.version().equals(terms.base()));
+        if (fails || lagS - lagS(Lane.owner(terms.candidate())) > Guard.MAX_LAG_S) {
+            return "its rows must match those of the base, %1$s, which is %2$s; patch %1$s, or seal them unchecked with: switchyard waive %3$s"
+                    .formatted(terms.base(), fails ? "stuck on an event" : lagS + "s behind", terms.candidate());
+        }
+        return ledger.sealing().breaches().stream()
+                .filter(breach -> breach.guard() == terms.number())
+                .map(breach -> Guard.describe(breach.comparison(), terms.candidate(), terms.base()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private long lagS(Lane lane) {
+        return ledger.timeS() - RepairDriver.lowestS(ledger, lane);
+    }
+}

@@ -1,0 +1,124 @@
+package dev.switchyard.core.control.leader;
+
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.Plan;
+import dev.switchyard.core.control.Ramp;
+import dev.switchyard.core.control.Words;
+import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Lane;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a plan through its shadow phase and its steps, under the guard. */
+final class PlanDriver {
+    /** A step is committed only just before its boundary, so that a pause or the guard can still stop it. */
+    private static final long LEAD_S = 5;
+    /** On a quiet cluster, the first step needs only one window with rows among so many. */
+    private static final int QUIET_WINDOWS = 2 * Plan.TRIAL_WINDOWS;
+
+    private final ControlState state;
+    private final NodeReports census;
+    private Guard guard;
+    private String guarded = "";
+    private @Nullable String waiting;
+
+    PlanDriver(ControlState state, NodeReports census) {
+        this.state = state;
+        this.census = census;
+        guard = new Guard(state, census);
+    }
+
+    /** What held the plan back at the last look. */
+    @Nullable
+    String waiting() {
+        return waiting;
+    }
+
+    /** The ledger's summary and the traffic are null unless they are recent. */
+    Optional<Change> next(@Nullable LedgerSummary ledger, long @Nullable [] traffic, long nowMs) {
+        waiting = null;
+        Ramp ramp = state.config.ramp();
+        Plan plan = state.config.livePlan();
+        if (ramp == null || plan == null) {
+            guarded = "";
+            return Optional.empty();
+        }
+        if (!guarded.equals(ramp.candidate() + plan.startS())) {
+            guarded = ramp.candidate() + plan.startS();
+            guard = new Guard(state, census);
+        }
+        long revision = state.config.revision();
+        Optional<String> verdict = guard.verdict(ramp, plan, ledger, nowMs);
+        if (verdict.isPresent() || plan.paused()) {
+            return verdict.map(reason -> new Change.Abort(revision, reason));
+        }
+        if (ledger == null || traffic == null || !census.complete(state.roster, nowMs)) {
+            waiting = "the guard has no recent word from the ledger or the nodes";
+            return Optional.empty();
+        }
+        List<Comparison> trials = trials(ramp, plan, ledger);
+        String suspicion = guard.suspicion();
+        waiting = suspicion != null ? "a worker of " + ramp.candidate() + " " + suspicion : laggard(ledger);
+        if (waiting != null || !due(ramp, plan, trials)) {
+            return Optional.empty();
+        }
+        if (!plan.hasNextStep()) {
+            return Optional.of(new Change.Finish(revision));
+        }
+        if (state.settings.nextBoundaryS(state.timeS()) - state.timeS() > LEAD_S) {
+            return Optional.empty();
+        }
+        BucketSet held = state.timeline.routing().newest().buckets(Lane.owner(ramp.candidate()));
+        BucketSet buckets = BucketPicker.pick(plan.nextStep(), held, ramp.step().percent(), traffic);
+        String note = ramp.phase() != Status.Phase.SHADOW
+                ? ""
+                : ", after %d shadow windows with %d rows"
+                        .formatted(
+                                trials.size(),
+                                trials.stream().mapToLong(Comparison::rows).sum());
+        return Optional.of(new Change.Step(revision, buckets, note, true));
+    }
+
+    private boolean due(Ramp ramp, Plan plan, List<Comparison> trials) {
+        if (ramp.phase() == Status.Phase.SHADOW) {
+            long telling = trials.stream()
+                    .filter(trial -> trial.rows() > 0 || plan.command().allowDiff())
+                    .count();
+            if (telling == 0 && !plan.command().allowDiff()) {
+                waiting = "no rows are compared yet; the first step needs a shadow window with events";
+            } else if (telling < Plan.TRIAL_WINDOWS && trials.size() < QUIET_WINDOWS) {
+                waiting = "%d of %d shadow windows with events are compared".formatted(telling, Plan.TRIAL_WINDOWS);
+            }
+            return waiting == null;
+        }
+        if (!plan.hasNextStep()) {
+            waiting = "the guard watches the last step until " + Words.time(plan.dueS());
+            return state.timeS() > plan.dueS();
+        }
+        return state.settings.nextBoundaryS(state.timeS()) >= plan.dueS();
+    }
+
+    private static List<Comparison> trials(Ramp ramp, Plan plan, LedgerSummary ledger) {
+        return ledger.comparisons().stream()
+                .filter(trial -> trial.complete()
+                        && trial.version().equals(ramp.candidate())
+                        && trial.window().startS() >= plan.dueS())
+                .toList();
+    }
+
+    /** While any lane of the ramp is behind, whoever is to blame, the guard cannot see what the last step did. */
+    private @Nullable String laggard(LedgerSummary ledger) {
+        for (Lane lane : state.timeline.routing().newest().lanes()) {
+            long cursorS = RepairDriver.lowestS(ledger, lane);
+            if (lane.hasWorker() && state.timeS() - cursorS > Guard.MAX_LAG_S / 2) {
+                return lane + " is " + (state.timeS() - cursorS) + "s behind";
+            }
+        }
+        return null;
+    }
+}

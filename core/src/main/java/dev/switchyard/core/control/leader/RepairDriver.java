@@ -1,0 +1,118 @@
+package dev.switchyard.core.control.leader;
+
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.ledger.reply.Breach;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.worker.Build;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Begins the repair of each difference that the ledger finds, and sees every recompute through. It needs no live plan. */
+final class RepairDriver {
+    /** The owner's windows stand still from the order to replace until its rows are there, so they must be near. */
+    private static final long NEAR_S = 2;
+
+    private final ControlState state;
+    private final BuildWatch builds;
+    /** The newest epoch at which the ledger was seen to have nothing guarded or held. */
+    private long quietAtEpoch;
+
+    RepairDriver(ControlState state, BuildWatch builds) {
+        this.state = state;
+        this.builds = builds;
+    }
+
+    boolean needsLedger() {
+        return quietAtEpoch < state.timeline.routing().newestNumber();
+    }
+
+    Optional<Change> next(@Nullable LedgerSummary ledger, long nowMs) {
+        if (ledger == null || !needsLedger()) {
+            return Optional.empty();
+        }
+        Recomputes known = new Recomputes(state.timeline, state.settings);
+        if (ledger.epoch() == state.timeline.routing().newestNumber()
+                && ledger.sealing().holds().isEmpty()
+                && known.activeGuards(ledger.sealing().sealedS()).isEmpty()) {
+            quietAtEpoch = ledger.epoch();
+        }
+        Stream<Change> replacements = known.lastOrders().values().stream()
+                .filter(epoch -> isReady(epoch, known, ledger, nowMs))
+                .map(epoch -> replace(Objects.requireNonNull(epoch.order()).version(), ledger));
+        return Stream.concat(
+                        replacements,
+                        ledger.sealing().breaches().stream().flatMap(breach -> repair(breach, known, ledger).stream()))
+                .findFirst();
+    }
+
+    private Change replace(String version, LedgerSummary ledger) {
+        return new Change.Replace(
+                state.config.revision(),
+                version,
+                Objects.requireNonNull(ledger.sealing().holds().get(version)));
+    }
+
+    private Optional<Change> repair(Breach breach, Recomputes known, LedgerSummary ledger) {
+        // A backfill can show a difference after the guard has ended, when there is nothing left to repair.
+        return known.activeGuards(ledger.sealing().sealedS()).stream()
+                .filter(terms -> terms.number() == breach.guard() && isNews(breach, terms.candidate(), known, ledger))
+                .findAny()
+                .map(terms -> new Change.Repair(
+                        state.config.revision(),
+                        terms,
+                        Guard.describe(breach.comparison(), terms.candidate(), terms.base()),
+                        ledger.sealing().sealedOf(terms.candidate())));
+    }
+
+    /** Any recompute leads to a fresh comparison, so only a difference found after the last one counts. */
+    private static boolean isNews(Breach breach, String version, Recomputes known, LedgerSummary ledger) {
+        Epoch last = known.lastOrders().get(version);
+        return !known.isUnderWay(version, ledger.epoch(), ledger.sealing())
+                && (last == null || breach.epoch() >= last.number());
+    }
+
+    private boolean isReady(Epoch epoch, Recomputes known, LedgerSummary ledger, long nowMs) {
+        LedgerOrder hold = Objects.requireNonNull(epoch.order());
+        if (hold.kind() != LedgerOrder.Kind.HOLD || ledger.epoch() < epoch.number() || !runsNewBuild(hold, nowMs)) {
+            return false;
+        }
+        if (!ledger.sealing().holds().containsKey(hold.version())) {
+            return false; // A newer leader of control has ended the hold, and this one has not heard.
+        }
+        long ownerS = lowestS(ledger, Lane.owner(hold.version()));
+        Stream<Lane> guards = known.guards().stream()
+                .filter(terms ->
+                        terms.candidate().equals(hold.version()) && terms.base().equals(hold.like()))
+                .map(GuardTerms::baseLane);
+        return ownerS >= state.timeS() - Guard.MAX_LAG_S
+                && Stream.concat(Stream.of(new Lane(hold.version(), Lane.Role.REPLAY, epoch.number())), guards)
+                        .allMatch(source -> lowestS(ledger, source) >= ownerS - NEAR_S);
+    }
+
+    /** The ledger takes no later commit of an older build, so windows would wait for the new one's workers to start. */
+    private boolean runsNewBuild(LedgerOrder hold, long nowMs) {
+        Map<String, Build> running = state.config.builds();
+        Build build = running.get(hold.version());
+        return build != null
+                && !Build.isOlder(build.id(), hold.build())
+                && (builds.readyEverywhere(hold.version(), build.id(), nowMs)
+                        || 1000 * (state.timeS() - hold.atS()) > Build.HANDOVER_MS);
+    }
+
+    /** The summary leaves out lanes that have nothing to commit. */
+    static long lowestS(LedgerSummary ledger, Lane lane) {
+        return Guard.progress(ledger, lane)
+                .map(progress -> Arrays.stream(progress.cursorsS()).min().orElseThrow())
+                .orElse(ledger.timeS());
+    }
+}

@@ -1,0 +1,63 @@
+package dev.switchyard.core.control.leader;
+
+import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.control.Words;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Settings;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Whether a version that has no buckets left still answers for any window. */
+final class RetirementCheck {
+    private RetirementCheck() {}
+
+    /** When its last window seals, counting those that have yet to open under an epoch still in force; 0 if it never had one. */
+    static long endsAtS(Timeline timeline, String version, Settings settings) {
+        Routing routing = timeline.routing();
+        return routing.busyUntilS(
+                Lane.owner(version), Math.max(timeline.timeS(), routing.newest().effectiveFromS()), settings);
+    }
+
+    /** Why a version that owns no window cannot retire either; null if it can. */
+    static @Nullable String duty(Timeline timeline, String version, Settings settings, @Nullable LedgerSummary ledger) {
+        Recomputes known = new Recomputes(timeline, settings);
+        boolean recomputing = ledger == null
+                ? known.hold(version) != null
+                : known.isUnderWay(version, ledger.epoch(), ledger.sealing());
+        if (recomputing) {
+            return version + "'s windows are being computed again; try again once that is done";
+        }
+        return known.activeGuards(ledger == null ? Map.of() : ledger.sealing().sealedS()).stream()
+                .filter(terms ->
+                        terms.base().equals(version) || terms.candidate().equals(version))
+                .map(terms -> "the guard compares %s with %s until their windows have sealed; try again after %s"
+                        .formatted(terms.candidate(), terms.base(), Words.time(known.endsAtS(terms))))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Why it cannot retire; null if it can. Only the ledger knows that a window is sealed. */
+    static @Nullable String objection(
+            Timeline timeline, String version, Settings settings, @Nullable LedgerSummary ledger) {
+        long endsAtS = endsAtS(timeline, version, settings);
+        if (endsAtS == 0) {
+            return null;
+        }
+        if (timeline.timeS() < endsAtS) {
+            return version + " owns windows that are not sealed; try again after " + Words.time(endsAtS);
+        }
+        // A ledger that has that tick has every epoch before it, so it knows all of the version's windows.
+        if (ledger == null || ledger.timeS() < endsAtS) {
+            return "the ledger cannot yet confirm that " + version + "'s windows are sealed; try again";
+        }
+        boolean drained = Guard.progress(ledger, Lane.owner(version))
+                .map(LedgerSummary.LaneProgress::drained)
+                .orElse(true); // The summary leaves out lanes that drained long ago.
+        return drained
+                ? null
+                : version + " owns windows that have not sealed on time; status shows what is stuck or behind";
+    }
+}

@@ -1,0 +1,368 @@
+package dev.switchyard.core.control.leader;
+
+import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.JobVersion;
+import dev.switchyard.core.control.Plan;
+import dev.switchyard.core.control.Ramp;
+import dev.switchyard.core.control.RampRules;
+import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.control.Words;
+import dev.switchyard.core.control.clock.ClockTrouble;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.core.control.leader.Status.Health;
+import dev.switchyard.core.control.leader.Status.VersionState;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Release;
+import dev.switchyard.protocol.ReplicaStatus;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts together what control has decided and what nodes and the ledger say.
+ *
+ * @param ledger null if it has not answered lately
+ * @param clockOffsetMs the cluster's clock less the monotonic clock
+ */
+public record StatusReport(
+        Charter charter,
+        Timeline timeline,
+        Config config,
+        Roster roster,
+        NodeReports census,
+        @Nullable LedgerSummary ledger,
+        long clockOffsetMs,
+        @Nullable ClockTrouble clockTrouble,
+        long nowMs) {
+    /** By then its node has said why, if it can tell. */
+    private static final int MANY_CRASHES = 6;
+
+    /**
+     * Makes the status.
+     *
+     * @param askedMs a node counts as caught up only if it has said so since then
+     * @param waiting what holds the plan back
+     */
+    public Status status(long askedMs, @Nullable String waiting, @Nullable String degraded) {
+        Map<GroupId, NodeReports.Lead> leaders = census.leaders(nowMs);
+        List<Status.Group> groups = roster.placement().keySet().stream()
+                .map(group -> group(group, leaders.get(group)))
+                .toList();
+        boolean caughtUp =
+                degraded == null && timeline.timeS() > 0 && groups.stream().allMatch(group -> caughtUp(group, askedMs));
+        List<Status.Node> nodes = nodes(groups);
+        long certainSinceS = latestOfNodes(Heartbeat.Remembered::certainSinceS);
+        HoldReport holds =
+                ledger == null ? null : new HoldReport(new Recomputes(timeline, charter.settings()), ledger, stuck());
+        return new Status(
+                charter.clusterId(),
+                Release.NUMBER,
+                Words.time(timeline.timeS()),
+                timeline.routing().newestNumber(),
+                caughtUp,
+                degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
+                warnings(nodes),
+                charter.settings(),
+                config.retention(),
+                Words.time(Math.max(firstTickS(), latestOfNodes(Heartbeat.Remembered::sinceS))),
+                certainSinceS == 0 ? null : Words.time(certainSinceS),
+                config.versions().stream()
+                        .filter(version -> version.stage() != JobVersion.Stage.LOADING)
+                        .map(this::version)
+                        .toList(),
+                config.ramp() == null ? null : ramp(config.ramp(), waiting),
+                holds == null ? List.of() : holds.guards(),
+                holds == null ? List.of() : holds.waits(),
+                stuck(),
+                ledger != null && ledger.memory().holding() ? ledgerFull(ledger.memory()) : null,
+                ledger == null ? List.of() : lanes(ledger),
+                nodes,
+                groups,
+                waiting(),
+                config.tokens().values().stream()
+                        .sorted(Comparator.comparing(Grant::name))
+                        .toList());
+    }
+
+    private long firstTickS() {
+        return timeline.runs().isEmpty() ? 0 : timeline.runs().get(0).firstS();
+    }
+
+    /** Any replica may come to lead, so the one that remembers least counts. */
+    private long latestOfNodes(ToLongFunction<Heartbeat.Remembered> time) {
+        return census.allUp(nowMs).stream()
+                .map(node -> node.beat().remembered())
+                .mapToLong(time)
+                .reduce(0, Math::max);
+    }
+
+    private List<String> warnings(List<Status.Node> nodes) {
+        List<String> warnings = new ArrayList<>();
+        if (clockTrouble != null) {
+            warnings.add(clockTrouble.message());
+        }
+        for (Status.Node node : nodes) {
+            node.idleVersions().stream()
+                    .filter(idle -> idle.cause() != null)
+                    .forEach(idle ->
+                            warnings.add(idle.version() + " does not run on " + node.name() + ": " + idle.cause()));
+        }
+        CertificateWarning.of(nodes, Instant.ofEpochMilli(nowMs + clockOffsetMs))
+                .ifPresent(warnings::add);
+        return warnings;
+    }
+
+    private boolean caughtUp(Status.Group group, long askedMs) {
+        return group.leader() != null
+                && group.movingTo() == null
+                && group.replicas().stream()
+                        .allMatch(replica -> replica.health() == Health.CURRENT
+                                && census.silentMs(replica.node(), nowMs) <= nowMs - askedMs);
+    }
+
+    private Status.Version version(JobVersion version) {
+        String name = version.name();
+        Ramp ramp = config.ramp();
+        double moved = RampRules.percentSoFar(config);
+        double percent = name.equals(config.base())
+                ? BigDecimal.valueOf(100).subtract(BigDecimal.valueOf(moved)).doubleValue()
+                : 0;
+        if (ramp != null && ramp.unfinished() && name.equals(ramp.candidate())) {
+            percent = moved;
+        }
+        if (version.stage() == JobVersion.Stage.RETIRED
+                || timeline.routing().epochs().isEmpty()) {
+            VersionState state =
+                    version.stage() == JobVersion.Stage.RETIRED ? VersionState.RETIRED : VersionState.STANDBY;
+            return new Status.Version(name, state, percent, 0, version.build(), null);
+        }
+        int buckets = timeline.routing().newest().buckets(Lane.owner(name)).size();
+        if (buckets == 0 && RetirementCheck.objection(timeline, name, charter.settings(), ledger) != null) {
+            Instant until = Words.time(RetirementCheck.endsAtS(timeline, name, charter.settings()));
+            return new Status.Version(name, VersionState.DRAINING, percent, 0, version.build(), until);
+        }
+        return new Status.Version(
+                name,
+                buckets > 0 ? VersionState.ACTIVE : VersionState.STANDBY,
+                percent,
+                buckets,
+                version.build(),
+                null);
+    }
+
+    private Status.Ramp ramp(Ramp ramp, @Nullable String waiting) {
+        List<Status.Step> steps = new ArrayList<>();
+        Plan plan = ramp.plan();
+        boolean paused = ramp.livePlan() != null && ramp.livePlan().paused();
+        if (plan != null) {
+            List<Long> schedule = plan.scheduleS(timeline.timeS(), charter.settings());
+            for (int i = 0; i < schedule.size(); i++) {
+                boolean done = i < plan.doneAtS().size();
+                boolean expected = ramp.livePlan() != null && !paused;
+                steps.add(new Status.Step(
+                        plan.steps().get(i), done, done || expected ? Words.time(schedule.get(i)) : null));
+            }
+        }
+        return new Status.Ramp(
+                ramp.from(),
+                ramp.candidate(),
+                ramp.phase(),
+                paused,
+                ramp.step().percent(),
+                steps,
+                ramp.livePlan() == null ? null : waiting,
+                ramp.reason());
+    }
+
+    private List<Status.Stuck> stuck() {
+        List<Status.Stuck> stuck = new ArrayList<>();
+        for (NodeReports.Heard node : census.allUp(nowMs)) {
+            for (WorkerReport worker : node.beat().workers()) {
+                Lane lane = worker.lane();
+                worker.stuck()
+                        .forEach(event -> stuck.add(new Status.Stuck(
+                                lane.version(),
+                                lane.shadow(),
+                                lane.role(),
+                                node.beat().member().name(),
+                                event,
+                                fix(lane.version()))));
+            }
+        }
+        return stuck;
+    }
+
+    private static String ledgerFull(LedgerSummary.Memory memory) {
+        return "Unsealed windows take %d MiB of the ledger's memory, over its limit of %d MiB, so all workers wait for the slowest partition. Events are still accepted, and will be counted once that is freed."
+                .formatted(memory.bytes() >> 20, memory.limitBytes() >> 20);
+    }
+
+    private String fix(String version) {
+        Ramp ramp = config.ramp();
+        boolean hasModel = ramp != null
+                && ramp.candidate().equals(version)
+                && config.builds().containsKey(ramp.from());
+        return "switchyard patch " + version
+                + (ramp != null && hasModel ? " --like " + ramp.from() : " --jar FIXED.jar");
+    }
+
+    private List<Status.LaneLag> lanes(LedgerSummary summary) {
+        List<Status.LaneLag> lanes = new ArrayList<>();
+        Set<String> live = config.builds().keySet();
+        for (LedgerSummary.LaneProgress progress : summary.lanes()) {
+            Lane lane = progress.lane();
+            if (live.contains(lane.version()) && lane.hasWorker() && !(lane.shadow() && progress.drained())) {
+                long[] cursorsS = progress.cursorsS();
+                int slowest = IntStream.range(0, cursorsS.length)
+                        .reduce((a, b) -> cursorsS[b] < cursorsS[a] ? b : a)
+                        .orElseThrow();
+                List<WorkerReport> workers = census.allUp(nowMs).stream()
+                        .flatMap(node -> node.beat().workers().stream())
+                        .filter(worker -> worker.lane().equals(lane))
+                        .toList();
+                lanes.add(new Status.LaneLag(
+                        lane.version(),
+                        lane.shadow(),
+                        lane.role(),
+                        Math.max(0, timeline.timeS() - Math.max(firstTickS(), cursorsS[slowest])),
+                        slowest,
+                        workers.stream().mapToInt(WorkerReport::crashes).sum(),
+                        workers.stream()
+                                .mapToDouble(WorkerReport::busyShare)
+                                .max()
+                                .orElse(0)));
+            }
+        }
+        // Two guards may have one base. Metrics need a single figure for a version in a role.
+        return List.copyOf(lanes.stream()
+                .collect(Collectors.toMap(
+                        lane -> List.of(lane.version(), lane.role()),
+                        lane -> lane,
+                        (one, other) -> one.lagS() >= other.lagS() ? one : other,
+                        LinkedHashMap::new))
+                .values());
+    }
+
+    private List<Status.Node> nodes(List<Status.Group> groups) {
+        Map<String, Integer> replicas = new HashMap<>();
+        Map<String, Integer> leaders = new HashMap<>();
+        for (Status.Group group : groups) {
+            group.replicas().forEach(replica -> replicas.merge(replica.node(), 1, Integer::sum));
+            leaders.merge(Objects.requireNonNullElse(group.leader(), ""), 1, Integer::sum);
+        }
+        List<Status.Node> nodes = new ArrayList<>();
+        for (Member member : roster.members()) {
+            String name = member.name();
+            NodeReports.Heard heard = census.up(name, nowMs);
+            nodes.add(new Status.Node(
+                    name,
+                    member.host(),
+                    member.port(),
+                    member.zone(),
+                    heard != null,
+                    roster.draining(name),
+                    heard == null ? null : heard.clockOffsetMs() - clockOffsetMs,
+                    replicas.getOrDefault(name, 0),
+                    leaders.getOrDefault(name, 0),
+                    census.diskLow(name, nowMs),
+                    census.shortOfMemory(name, nowMs),
+                    census.strain(name, nowMs).slowOfLate(),
+                    heard == null ? List.of() : heard.beat().limitsReached(),
+                    heard == null ? null : heard.beat().certificateExpires(),
+                    heard == null ? List.of() : idleVersions(name)));
+        }
+        return nodes;
+    }
+
+    private List<Status.IdleVersion> idleVersions(String node) {
+        List<Status.IdleVersion> idle = new ArrayList<>();
+        for (String version : config.builds().keySet()) {
+            WorkerReport worker = census.worker(Lane.owner(version), node, nowMs);
+            boolean active = !timeline.routing().epochs().isEmpty()
+                    && timeline.routing().newest().owners().containsKey(version);
+            if (active && (worker == null || !worker.ready())) {
+                idle.add(new Status.IdleVersion(version, worker == null ? null : whyIdle(worker)));
+            }
+        }
+        return idle;
+    }
+
+    private static @Nullable String whyIdle(WorkerReport worker) {
+        if (worker.loadError() != null) {
+            return worker.loadError();
+        }
+        if (!worker.stuck().isEmpty()) {
+            return worker.stuck().get(0).error();
+        }
+        return worker.crashes() >= MANY_CRASHES ? "its worker keeps dying; see the node's log" : null;
+    }
+
+    private Status.Group group(GroupId group, NodeReports.@Nullable Lead lead) {
+        List<Status.ReplicaHealth> replicas = new ArrayList<>();
+        for (String node : roster.nodesOf(group)) {
+            ReplicaStatus status = census.replica(group, node, nowMs);
+            if (status == null) {
+                replicas.add(new Status.ReplicaHealth(
+                        node, census.up(node, nowMs) == null ? Health.DOWN : Health.BEHIND, -1, false));
+            } else {
+                Health lagging = status.waitingFor().isEmpty() ? Health.BEHIND : Health.WAITING;
+                replicas.add(new Status.ReplicaHealth(
+                        node, status.current() ? Health.CURRENT : lagging, status.appliedIndex(), status.loading()));
+            }
+        }
+        return new Status.Group(
+                group,
+                lead == null ? null : lead.node(),
+                replicas,
+                roster.moves().get(group));
+    }
+
+    private List<Status.Waiting> waiting() {
+        List<Status.Waiting> waiting = new ArrayList<>();
+        for (NodeReports.Heard heard : census.allUp(nowMs)) {
+            String node = heard.beat().member().name();
+            heard.beat().replicas().stream()
+                    .filter(replica -> !replica.waitingFor().isEmpty())
+                    .collect(Collectors.groupingBy(
+                            ReplicaStatus::waitingFor,
+                            LinkedHashMap::new,
+                            Collectors.mapping(ReplicaStatus::group, Collectors.toList())))
+                    .forEach((peers, groups) ->
+                            waiting.add(new Status.Waiting(node, groups, peers, advice(node, peers))));
+        }
+        return waiting;
+    }
+
+    /** In an ordinary restart the peers are up, and answer in a moment. */
+    private String advice(String node, List<String> awaited) {
+        String peers = String.join(" and ", awaited);
+        if (census.allUp(nowMs).stream()
+                .map(heard -> heard.beat().member().name())
+                .toList()
+                .containsAll(awaited)) {
+            return "This should end within seconds. If it does not, check that %s can reach %s".formatted(node, peers);
+        }
+        return "Start or reconnect %2$s. Only if %2$s is gone for good, and %1$s's disk was never wiped or restored, run: switchyard declare-current %1$s (with an old disk, that can lose accepted events)"
+                .formatted(node, peers);
+    }
+}

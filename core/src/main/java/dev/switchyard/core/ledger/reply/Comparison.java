@@ -1,0 +1,64 @@
+package dev.switchyard.core.ledger.reply;
+
+import dev.switchyard.protocol.Window;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Another version's totals for one window beside the owner's, both as of the same tick.
+ *
+ * @param version the version that ran in shadow
+ * @param complete false if the shadow fell too far behind, and nothing was compared
+ * @param rows how many rows either side has in the shadowed buckets; each member of a distinct meter is one. A large
+ *     guarded window in which nothing differs counts a row each time that it was committed.
+ * @param forbidden how many rows differ by more than the window's guard allows
+ * @param largest the differences, the forbidden and then the largest first, at most 100
+ * @param largestShare the greatest difference of a count or sum, as a share of the larger side's magnitude (0 to 2)
+ */
+public record Comparison(
+        Window window,
+        long epoch,
+        String version,
+        boolean complete,
+        long asOfS,
+        int rows,
+        int differing,
+        int forbidden,
+        double largestShare,
+        List<Difference> largest) {
+    public Comparison listing(int limit) {
+        return listing(largest.subList(0, Math.min(limit, largest.size())));
+    }
+
+    /** Lists only one tenant's differences, or one meter's. Null means any. The counts stay those of the whole window. */
+    public Comparison narrowedTo(@Nullable String tenant, @Nullable String meter) {
+        return listing(largest.stream()
+                .filter(row ->
+                        (tenant == null || row.tenant.equals(tenant)) && (meter == null || row.meter.equals(meter)))
+                .toList());
+    }
+
+    public Comparison listing(List<Difference> some) {
+        return new Comparison(
+                window, epoch, version, complete, asOfS, rows, differing, forbidden, largestShare, List.copyOf(some));
+    }
+
+    /**
+     * Each side's sum is its aggregate's result: for a distinct member, 1 if it has that member.
+     *
+     * @param detail the row's aggregate, dimensions and member, and its events without a value if those differ; null
+     *     if there is nothing to say
+     * @param allowed whether the window's guard lets it differ so
+     */
+    public record Difference(
+            String tenant,
+            String meter,
+            String owner,
+            long ownerCount,
+            BigDecimal ownerSum,
+            long otherCount,
+            BigDecimal otherSum,
+            @Nullable String detail,
+            boolean allowed) {}
+}

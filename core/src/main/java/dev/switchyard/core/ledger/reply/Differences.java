@@ -1,0 +1,204 @@
+package dev.switchyard.core.ledger.reply;
+
+import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.RowState;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.spill.Alignment;
+import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the owners' rows of a window with another computation of it, for shadows and audits. */
+public final class Differences {
+    private static final Comparator<Comparison.Difference> BY_SIZE = Comparator.comparing(
+                    (Comparison.Difference row) -> !row.allowed())
+            .thenComparing(row -> gap(row.ownerSum(), row.otherSum()))
+            .thenComparingLong(row -> Math.abs(row.ownerCount() - row.otherCount()))
+            .thenComparing(Comparison.Difference::tenant, Comparator.reverseOrder())
+            .thenComparing(Comparison.Difference::meter, Comparator.reverseOrder())
+            .thenComparing(Comparison.Difference::detail, Comparator.nullsLast(Comparator.reverseOrder()));
+
+    /** More than an estimate in doubles can be off by. */
+    private static final double ROUNDING = 1e-14;
+
+    private final Epoch epoch;
+    private final int limit;
+    private final PriorityQueue<Comparison.Difference> largest = new PriorityQueue<>(BY_SIZE);
+    private int rows;
+    private int shared;
+    private int differing;
+    private int forbidden;
+    private double largestShare;
+
+    private Differences(Epoch epoch, int limit) {
+        this.epoch = epoch;
+        this.limit = limit;
+    }
+
+    /** Both tables hold only the buckets to compare. It lists at most {@code limit} differences. */
+    public static Comparison between(
+            Window window, Epoch epoch, String version, long asOfS, RowTable owners, RowTable other, int limit) {
+        Differences found = new Differences(epoch, limit);
+        found.compare(owners, other);
+        return found.result(window, version, asOfS);
+    }
+
+    /** The same for any number of rows, of which it holds about a page at a time. */
+    public static Comparison between(
+            Window window, Epoch epoch, String version, long asOfS, Rows owners, Rows other, int limit) {
+        Differences found = new Differences(epoch, limit);
+        Alignment.forEach(
+                owners.pages(BucketSet.ALL),
+                other.pages(BucketSet.ALL),
+                (left, right) -> found.compare(table(left), table(right)));
+        return found.result(window, version, asOfS);
+    }
+
+    private static RowTable table(Bytes block) {
+        RowTable table = new RowTable();
+        table.addAll(block);
+        return table;
+    }
+
+    private void compare(RowTable owners, RowTable other) {
+        shared = 0;
+        owners.forEach(row -> compare(owners, row, other, other.find(owners, row)));
+        other.forEach(row -> {
+            if (shared < other.size() && owners.find(other, row) == RowTable.ABSENT) {
+                compare(owners, RowTable.ABSENT, other, row);
+            }
+        });
+    }
+
+    private Comparison result(Window window, String version, long asOfS) {
+        List<Comparison.Difference> listed =
+                largest.stream().sorted(BY_SIZE.reversed()).toList();
+        return new Comparison(
+                window, epoch.number(), version, true, asOfS, rows, differing, forbidden, largestShare, listed);
+    }
+
+    /** Of comparisons of one window over different buckets. */
+    public static Comparison join(Collection<Comparison> parts, int limit) {
+        Optional<Comparison> incomplete =
+                parts.stream().filter(part -> !part.complete()).findFirst();
+        Comparison any = parts.iterator().next();
+        return incomplete.orElseGet(() -> new Comparison(
+                any.window(),
+                any.epoch(),
+                any.version(),
+                true,
+                any.asOfS(),
+                parts.stream().mapToInt(Comparison::rows).sum(),
+                parts.stream().mapToInt(Comparison::differing).sum(),
+                parts.stream().mapToInt(Comparison::forbidden).sum(),
+                parts.stream().mapToDouble(Comparison::largestShare).max().orElseThrow(),
+                parts.stream()
+                        .flatMap(part -> part.largest().stream())
+                        .sorted(BY_SIZE.reversed())
+                        .limit(limit)
+                        .toList()));
+    }
+
+    private void compare(RowTable owners, int ownerRow, RowTable other, int otherRow) {
+        rows++;
+        shared += ownerRow != RowTable.ABSENT && otherRow != RowTable.ABSENT ? 1 : 0;
+        if (owners.isEqual(ownerRow, other, otherRow)) {
+            return;
+        }
+        RowState ownerState = owners.state(ownerRow);
+        RowState otherState = other.state(otherRow);
+        RowTable table = ownerRow == RowTable.ABSENT ? other : owners;
+        int row = ownerRow == RowTable.ABSENT ? otherRow : ownerRow;
+        BigDecimal ownerSum = result(table.aggregate(row), ownerState);
+        BigDecimal otherSum = result(table.aggregate(row), otherState);
+        differing++;
+        noteShare(BigDecimal.valueOf(ownerState.count()), BigDecimal.valueOf(otherState.count()));
+        noteShare(ownerSum, otherSum);
+        GuardTerms guard = epoch.guard();
+        boolean allowed = guard != null
+                && guard.allows(
+                        table.key(row).meter(),
+                        guard.tolerancePercent() == 0
+                                ? 1
+                                : Math.max(
+                                        share(
+                                                BigDecimal.valueOf(ownerState.count()),
+                                                BigDecimal.valueOf(otherState.count())),
+                                        share(ownerSum, otherSum)));
+        forbidden += allowed ? 0 : 1;
+        Comparison.Difference least = largest.size() < limit ? null : largest.peek();
+        if (least != null
+                && (allowed != least.allowed()
+                        ? allowed
+                        : gap(ownerSum, otherSum).compareTo(gap(least.ownerSum(), least.otherSum())) < 0)) {
+            return;
+        }
+        String tenant = table.series(row).getString();
+        RowKey key = table.key(row);
+        largest.add(new Comparison.Difference(
+                tenant,
+                key.meter(),
+                epoch.owner(Partitioner.bucket(tenant)),
+                ownerState.count(),
+                ownerSum,
+                otherState.count(),
+                otherSum,
+                detail(key, ownerState, otherState),
+                allowed));
+        if (largest.size() > limit) {
+            largest.remove();
+        }
+    }
+
+    private static BigDecimal result(Aggregate aggregate, RowState state) {
+        return aggregate == Aggregate.DISTINCT
+                ? BigDecimal.valueOf(Long.signum(state.count() - state.withoutValue()))
+                : state.amount().toBigDecimal();
+    }
+
+    private static @Nullable String detail(RowKey key, RowState owner, RowState other) {
+        List<String> parts = new ArrayList<>();
+        if (key.aggregate() != Aggregate.SUM) {
+            parts.add(key.aggregate() + (key.member() == null ? "" : " " + key.member()));
+        }
+        key.dimensions().forEach((name, value) -> parts.add(name + "=" + value));
+        if (owner.withoutValue() != other.withoutValue()) {
+            parts.add(owner.withoutValue() + " against " + other.withoutValue() + " without a value");
+        }
+        return parts.isEmpty() ? null : String.join(", ", parts);
+    }
+
+    /** An exact division costs more than all else here, so an estimate first rules out what cannot be the largest. */
+    private void noteShare(BigDecimal one, BigDecimal other) {
+        BigDecimal gap = gap(one, other);
+        BigDecimal larger = one.abs().max(other.abs());
+        if (gap.doubleValue() > larger.doubleValue() * largestShare * (1 - ROUNDING)) {
+            largestShare = Math.max(largestShare, share(one, other));
+        }
+    }
+
+    private static double share(BigDecimal one, BigDecimal other) {
+        BigDecimal gap = gap(one, other);
+        return gap.signum() == 0
+                ? 0
+                : gap.divide(one.abs().max(other.abs()), MathContext.DECIMAL64).doubleValue();
+    }
+
+    private static BigDecimal gap(BigDecimal one, BigDecimal other) {
+        return one.subtract(other).abs();
+    }
+}

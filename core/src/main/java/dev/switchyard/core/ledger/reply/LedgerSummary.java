@@ -1,0 +1,48 @@
+package dev.switchyard.core.ledger.reply;
+
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+
+/**
+ * Where the ledger stands.
+ *
+ * @param timeS its log time
+ * @param epoch the newest epoch that it has
+ * @param lanes every lane that an epoch has named, but for those that drained over an hour ago
+ * @param recent the states of the newest opened windows of each size, oldest first
+ * @param comparisons the newest ones of shadows on trial, oldest first
+ */
+public record LedgerSummary(
+        long timeS,
+        long epoch,
+        List<LaneProgress> lanes,
+        List<WindowState> recent,
+        List<Comparison> comparisons,
+        Sealing sealing,
+        long ignoredCommits,
+        long refusedCommits,
+        Memory memory) {
+    /** As of its newest epoch. */
+    public int logs() {
+        return lanes.stream().mapToInt(lane -> lane.cursorsS().length).min().orElse(0);
+    }
+
+    /**
+     * What unsealed windows take of the leader's heap.
+     *
+     * @param holding whether workers that are far ahead of the slowest are told to wait
+     */
+    public record Memory(long bytes, long limitBytes, boolean holding) {}
+
+    /**
+     * How far one lane has committed.
+     *
+     * @param cursorsS by partition
+     * @param drained whether every window opened so far in which it has a bucket is sealed (for a shadow: compared)
+     */
+    public record LaneProgress(Lane lane, long[] cursorsS, long busyUntilS, boolean drained) {}
+
+    /** The version is 0 while the window is pending. */
+    public record WindowState(Window window, long epoch, long version, boolean sealed) {}
+}

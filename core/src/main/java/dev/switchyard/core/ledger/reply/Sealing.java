@@ -1,0 +1,54 @@
+package dev.switchyard.core.ledger.reply;
+
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What keeps complete windows from sealing.
+ *
+ * @param sealedS by version, the tick through which it lets its windows seal
+ * @param holds for each version whose windows are being recomputed, {@code sealedS} as it was when that began
+ * @param comparisons the newest ones of guarded windows, oldest first
+ */
+public record Sealing(
+        Map<String, Long> sealedS,
+        Map<String, Map<String, Long>> holds,
+        List<Breach> breaches,
+        List<Comparison> comparisons) {
+
+    /** With the last difference that a backfill has shown, which holds no window back but calls for the same repair. */
+    public Sealing withBackfill(Bytes finding) {
+        if (finding.isEmpty()) {
+            return this;
+        }
+        List<Breach> all = new ArrayList<>(breaches);
+        all.add(Json.decode(finding, Breach.class));
+        return new Sealing(sealedS, holds, all, comparisons);
+    }
+
+    /** As {@link #sealedS}, and exact for one version's windows, which a partner's hold may keep from sealing too. */
+    public Map<String, Long> sealedOf(String version) {
+        return sealedOf(version, sealedS, holds);
+    }
+
+    /** A window has at most two owners. */
+    public static Map<String, Long> sealedOf(
+            String version, Map<String, Long> sealedS, Map<String, Map<String, Long>> holds) {
+        Map<String, Long> own = new TreeMap<>(sealedS);
+        holds.forEach((partner, heldS) -> own.merge(partner, heldS.getOrDefault(version, 0L), Math::min));
+        return holds.getOrDefault(version, own);
+    }
+
+    /** Whether all of the window's owners let it seal. */
+    public static boolean covers(Map<String, Long> sealedS, Window window, Routing routing, Settings settings) {
+        return routing.at(window.startS()).owners().keySet().stream()
+                .allMatch(owner -> sealedS.getOrDefault(owner, 0L) >= settings.sealsAtS(window));
+    }
+}

@@ -1,0 +1,212 @@
+package dev.switchyard.core.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Decoder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LogTimeTest {
+    private static final long HOUR_MS = 3_600_000;
+
+    private final Rig rig = new Rig();
+
+    @Test
+    void ticksComeOnEveryWholeSecond() {
+        rig.run(30);
+        assertThat(rig.state.timeline().runs()).containsExactly(new Timeline.Run(Rig.START_S, rig.realS()));
+        rig.nowMs += 380;
+        rig.leader.poll(rig.nowMs);
+        assertThat(rig.leader.poll(rig.nowMs + 500)).isEqualTo(rig.nowMs + 620);
+    }
+
+    @Test
+    void oneWrongClockNeverMovesLogTimeEvenWithANodeDownAndANewLeader() {
+        for (long skewMs : new long[] {90_000, -90_000, 86_400_000}) {
+            Rig skewed = new Rig();
+            skewed.skewMs.put("n0", skewMs);
+            skewed.run(10);
+            skewed.down.add("n1");
+            skewed.run(10);
+            skewed.failOver();
+            skewed.run(10);
+            skewed.down.add("n2");
+            skewed.run(10);
+            assertThat(skewed.state.timeline().runs()).containsExactly(new Timeline.Run(Rig.START_S, skewed.realS()));
+        }
+    }
+
+    @Test
+    void afterAnOutageLogTimeJumpsToRealTimeAndNotToTheFastClock() {
+        rig.nowMs += 3_600_000;
+        rig.skewMs.put("n0", 90_000L);
+        rig.down.add("n1");
+        rig.failOver();
+        rig.run(3);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void aSingleClockMakesNoJump() {
+        rig.witnesses.clear();
+        long beforeS = rig.state.timeS();
+        rig.nowMs += 3_600_000;
+        rig.down.addAll(List.of("n1", "n2"));
+        rig.failOver();
+        rig.run(3);
+        assertThat(rig.state.timeS()).isEqualTo(beforeS + 3);
+    }
+
+    @Test
+    void noJumpIsFollowedThoughAllClocksAgreeAndTheLeaderChanges() {
+        for (long jumpMs : new long[] {5000, 2 * HOUR_MS, 24 * HOUR_MS, 8760 * HOUR_MS, -24 * HOUR_MS}) {
+            Rig jumped = new Rig();
+            setAllClocks(jumped, jumpMs);
+            jumped.run(10);
+            jumped.failOver();
+            jumped.run(10);
+            assertThat(jumped.status().warnings()).singleElement().asString().contains("jumped", "confirm-time");
+            setAllClocks(jumped, 0);
+            jumped.run(2);
+            assertThat(jumped.state.timeline().runs()).containsExactly(new Timeline.Run(Rig.START_S, jumped.realS()));
+            assertThat(jumped.status().warnings()).isEmpty();
+        }
+    }
+
+    @Test
+    void twoWrongClocksOfFiveMoveNothingWhileTwoNodesAreDown() {
+        Rig five = new Rig(Rig.members(5, 0), 6);
+        five.down.addAll(List.of("n3", "n4"));
+        five.skewMs.putAll(Map.of("n0", 24 * HOUR_MS, "n1", 24 * HOUR_MS));
+        five.run(20);
+        assertThat(five.state.timeline().runs()).containsExactly(new Timeline.Run(Rig.START_S, five.realS()));
+    }
+
+    @Test
+    void machinesThatRestartOneByOneDuringAJumpLearnTheTimeFromTheOthers() {
+        setAllClocks(rig, HOUR_MS);
+        for (String node : List.of("n0", "n1", "n2")) {
+            rig.witnesses.remove(node);
+            rig.failOver();
+            rig.run(3);
+        }
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void anOutageOfAnyLengthEndsByItselfIfOneMachineHasNotRestarted() {
+        rig.nowMs += 30 * 24 * HOUR_MS;
+        rig.witnesses.keySet().retainAll(List.of("n2"));
+        rig.failOver();
+        rig.run(1);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void afterAllMachinesHaveRestartedSixHoursAreCrossedByThemselves() {
+        restartAllAfter(6 * HOUR_MS - 5000);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void afterAllMachinesHaveRestartedMoreWaitsForTheCommandThatStatusNames() {
+        long beforeS = rig.state.timeS();
+        restartAllAfter(6 * HOUR_MS + 5000);
+        assertThat(rig.state.timeS()).isEqualTo(beforeS);
+        Instant now = Instant.ofEpochSecond(rig.realS());
+        assertThat(rig.status().warnings()).singleElement().asString().endsWith("switchyard confirm-time " + now);
+        rig.done(new Command.ConfirmTime(now));
+        rig.run(2);
+        rig.failOver();
+        rig.run(2);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+        assertThat(rig.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void theRightTimeDoesNotConfirmWrongClocks() {
+        long beforeS = rig.state.timeS();
+        setAllClocks(rig, 24 * HOUR_MS);
+        restartAllAfter(60_000);
+        assertThat(rig.refused(new Command.ConfirmTime(Instant.ofEpochSecond(rig.realS()))))
+                .contains("clocks say");
+        rig.run(2);
+        assertThat(rig.state.timeS()).isEqualTo(beforeS);
+        setAllClocks(rig, 0);
+        rig.run(2);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void aLeaderThatHasYetToApplyItsLogDoesNotTakeTheClusterForANewOne() {
+        setAllClocks(rig, 24 * HOUR_MS);
+        rig.state = ControlState.founding(rig.charter);
+        rig.committing = false;
+        restartAllAfter(60_000);
+        assertThat(rig.uncommitted)
+                .map(entry -> Change.read(new Decoder(entry)))
+                .isNotEmpty()
+                .noneMatch(Change.Tick.class::isInstance);
+    }
+
+    @Test
+    void aConfirmationCoversOneJump() {
+        setAllClocks(rig, HOUR_MS);
+        rig.run(2);
+        rig.done(new Command.ConfirmTime(Instant.ofEpochSecond(rig.realS() + 3600)));
+        rig.run(2);
+        setAllClocks(rig, HOUR_MS + 60_000);
+        rig.run(2);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS() + 3600);
+    }
+
+    @Test
+    void clocksThatStartBehindLogTimeStopItUntilTheyArePutRight() {
+        setAllClocks(rig, -24 * HOUR_MS);
+        restartAllAfter(60_000);
+        assertThat(rig.status().warnings()).singleElement().asString().contains("stands still", "ahead of the nodes");
+        setAllClocks(rig, 0);
+        rig.run(2);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void statusWarnsThirtyDaysBeforeACertificateEnds() {
+        Instant now = Instant.ofEpochSecond(rig.realS());
+        rig.certificates.putAll(Map.of("n0", now.plus(Duration.ofDays(31)), "n1", now.plus(Duration.ofDays(29))));
+        rig.run(1);
+        assertThat(rig.status().warnings()).singleElement().asString().contains("of n1 ends", "certs --renew");
+    }
+
+    private void restartAllAfter(long downMs) {
+        rig.nowMs += downMs;
+        rig.witnesses.clear();
+        rig.failOver();
+        rig.run(3);
+    }
+
+    private static void setAllClocks(Rig rig, long skewMs) {
+        rig.nodes.keySet().forEach(node -> rig.skewMs.put(node, skewMs));
+    }
+
+    @Test
+    void aTickThatComesOutOfOrderIsVoid() {
+        rig.state.apply(new Change.Tick(rig.realS() + 5));
+        rig.state.apply(new Change.Tick(rig.realS() + 3));
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS() + 5);
+    }
+
+    @Test
+    void statusShowsTheWrongClock() {
+        rig.skewMs.put("n2", 90_000L);
+        rig.run(2);
+        assertThat(rig.status().nodes()).extracting(Status.Node::clockOffsetMs).containsExactly(0L, 0L, 90_000L);
+    }
+}

@@ -1,0 +1,157 @@
+package dev.switchyard.core.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.cluster.Heartbeat.Strain;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.protocol.GroupId;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Where leaders go when nodes differ in how busy they are. */
+class StrainTest {
+    private static final Strain IDLE = new Strain(0.3, false, false);
+    private static final Strain BUSY = new Strain(0.9, false, false);
+    private static final Strain SLOW = new Strain(0.9, true, true);
+    private static final Strain RESTING = new Strain(0.3, false, true);
+
+    @Test
+    void withALogForEachNodeEachLeadsOneWhoeverLeadsControlAndTheLedger() {
+        Rig few = new Rig(Rig.members(3, 0), 3);
+        few.leaders.replaceAll((group, node) -> group.isPartition() ? "n1" : "n0");
+        few.run(300);
+        assertThat(IntStream.range(0, 3).mapToObj(log -> few.leaders.get(GroupId.partition(log))))
+                .containsExactlyInAnyOrder("n0", "n1", "n2");
+    }
+
+    @Test
+    void aSlowNodeGivesLeadersAwayAFewAtATimeAndGetsThemBackOnlyOnceItHasRested() {
+        Rig rig = settled(Rig.members(3, 0), IDLE);
+        int share = led(rig, "n0");
+        rig.strains.put("n0", SLOW);
+        rig.runUntil(() -> led(rig, "n0") < share);
+        rig.strains.put("n0", RESTING);
+        rig.run(60);
+        assertThat(led(rig, "n0")).isBetween(share - share / 4, share - 1);
+        assertThat(rig.status().nodes())
+                .allMatch(node -> node.slow() == node.name().equals("n0"));
+        rig.strains.put("n0", IDLE);
+        rig.run(60);
+        assertThat(led(rig, "n0")).isBetween(share - 1, share + 1);
+    }
+
+    @Test
+    void nothingMovesWhenNoOtherNodeCouldDoBetter() {
+        for (Strain others : List.of(BUSY, SLOW, RESTING)) {
+            Rig rig = settled(Rig.members(3, 0), others);
+            Map<GroupId, String> before = Map.copyOf(rig.leaders);
+            rig.strains.put("n0", SLOW);
+            rig.run(60);
+            assertThat(rig.leaders).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aNodeThatAFailoverHasSwampedIsRelievedWithoutWaitingForTheLostOne() {
+        assertRelievedDuringAFailover(settled(Rig.members(3, 0), IDLE));
+    }
+
+    @Test
+    void aSwampedNodeIsAlsoRelievedByABusyOneThatLeadsLess() {
+        Rig rig = settled(Rig.members(3, 0), BUSY);
+        rig.run(120);
+        assertRelievedDuringAFailover(rig);
+    }
+
+    @Test
+    void aRestartedNodeGetsNoLeaderWhileItIsAsBusyAsThoseThatLead() {
+        Rig rig = restarted(Rig.members(3, 0), BUSY);
+        assertThat(led(rig, "n0")).isZero();
+        rig.strains.put("n0", new Strain(0.68, false, false));
+        rig.run(50);
+        assertThat(led(rig, "n0")).isGreaterThan(12);
+    }
+
+    @Test
+    void aClusterThatStaysBusyIsEvenedOutInTheEnd() {
+        Rig rig = restarted(Rig.members(3, 0), BUSY);
+        rig.run(120);
+        assertThat(led(rig, "n0")).isGreaterThan(12);
+    }
+
+    @Test
+    void aNodeOfAnEarlierReleaseDoesNotPassForIdle() {
+        Rig rig = settled(Rig.members(3, 0), SLOW);
+        int share = led(rig, "n0");
+        rig.strains.remove("n0");
+        rig.run(60);
+        assertThat(led(rig, "n0")).isEqualTo(share);
+    }
+
+    @Test
+    void aNodeGetsNoLeaderWhileItWarmsUpNotEvenFromASlowOne() {
+        Rig rig = restarted(Rig.members(3, 0), BUSY);
+        rig.warmingUp.add("n0");
+        rig.strains.put("n0", IDLE);
+        rig.strains.put("n1", SLOW);
+        rig.run(60);
+        assertThat(led(rig, "n0")).isZero();
+        rig.warmingUp.clear();
+        rig.runUntil(() -> led(rig, "n0") > 0);
+    }
+
+    @Test
+    void nodesOnOneMachineAreEvenedOutHoweverBusyItIs() {
+        List<Member> local = IntStream.range(0, 3)
+                .mapToObj(i -> new Member("n" + i, "localhost", 7400 + 10 * i, null))
+                .toList();
+        assertThat(led(restarted(local, BUSY), "n0")).isGreaterThan(12);
+    }
+
+    @Test
+    void nodesThatAreAllSlowFromDistanceAreEvenedOut() {
+        Strain distant = new Strain(0.3, true, true);
+        assertThat(led(restarted(Rig.members(3, 0), distant), "n0")).isGreaterThan(12);
+    }
+
+    @Test
+    void theLedgersFollowersLeadFewerPartitionsInALargeCluster() {
+        Rig rig = new Rig(Rig.members(24, 0), 192);
+        rig.run(300);
+        List<String> holders = rig.replicas.getOrDefault(GroupId.LEDGER, List.of());
+        int most = holders.stream().mapToInt(node -> led(rig, node)).max().orElseThrow();
+        assertThat(most).isLessThan(192 / 24);
+    }
+
+    private static void assertRelievedDuringAFailover(Rig rig) {
+        rig.down.add("n0");
+        rig.run(5);
+        int swamped = led(rig, "n1");
+        rig.strains.put("n1", SLOW);
+        rig.run(15);
+        assertThat(led(rig, "n1")).isLessThan(swamped);
+    }
+
+    private static Rig settled(List<Member> members, Strain all) {
+        Rig rig = new Rig(members, 48);
+        rig.run(120);
+        members.forEach(member -> rig.strains.put(member.name(), all));
+        return rig;
+    }
+
+    private static Rig restarted(List<Member> members, Strain all) {
+        Rig rig = settled(members, all);
+        rig.down.add("n0");
+        rig.run(5);
+        rig.down.clear();
+        rig.run(60);
+        return rig;
+    }
+
+    private static int led(Rig rig, String node) {
+        return Collections.frequency(rig.leaders.values(), node);
+    }
+}
