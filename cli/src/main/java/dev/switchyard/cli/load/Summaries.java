@@ -20,12 +20,17 @@ final class Summaries {
     static String progress(Figures figures, LoadReport report) {
         return String.format(
                 Locale.ROOT,
-                "%,11d events/s, ack p99 %s, %,d reads checked, %,d windows sealed, %,d wrong",
+                "%,11d events/s, ack p99 %s, read p99 %s, %,d reads checked, %,d windows sealed, %,d wrong",
                 figures.eventsPerS(),
-                figures.ack() == null ? "-" : figures.ack().p99Ms() + " ms",
+                p99(figures.ack()),
+                p99(figures.tenantRead()),
                 report.readsChecked(),
                 report.windowsSealed(),
                 report.violations());
+    }
+
+    private static String p99(Figures.@Nullable Latency latency) {
+        return latency == null ? "-" : latency.p99Ms() + " ms";
     }
 
     static String latencies(Figures figures) {
