@@ -15,6 +15,7 @@ public final class LoadPlan {
     final Map<String, BigDecimal> scales = new ConcurrentHashMap<>();
     Via via = Via.CLIENT;
     double eventsPerS;
+    Pacer.Steps steps = Pacer.Steps.NONE;
     double burst = 1;
     double gzippedShare;
     int readsPerS;
@@ -42,6 +43,11 @@ public final class LoadPlan {
     public LoadPlan rate(double newEventsPerS) {
         Shape.require(newEventsPerS >= 0, "the rate cannot be negative");
         eventsPerS = newEventsPerS;
+        return this;
+    }
+
+    public LoadPlan beginWith(Pacer.Steps newSteps) {
+        steps = newSteps;
         return this;
     }
 

@@ -25,7 +25,7 @@ final class Traffic {
 
     /** Sends until the thread is interrupted. The sender's backpressure bounds how many batches exist. */
     void run(LoadPlan plan, Generator generator, int stream) throws InterruptedException {
-        Pacer pacer = new Pacer(plan.eventsPerS / plan.threads(), plan.burst);
+        Pacer pacer = new Pacer(plan.steps, plan.eventsPerS, plan.threads(), plan.burst);
         SplittableRandom sizes = new SplittableRandom(stream);
         Queue<Batch> answered = new ConcurrentLinkedQueue<>();
         int fewest = plan.fewestInBatch();

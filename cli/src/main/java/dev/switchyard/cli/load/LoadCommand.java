@@ -1,5 +1,7 @@
 package dev.switchyard.cli.load;
 
+import java.util.ArrayList;
+import dev.switchyard.load.generate.Pacer;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Failure;
@@ -42,12 +44,24 @@ import picocli.CommandLine.Option;
                 + " history. Exits 1 unless all is exact.")
 public final class LoadCommand implements Subcommand {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
+    /** A status lists every node and replica, so a large cluster is asked for it less often. */
+    private static final int NODES_A_SECOND = 100;
 
     @Mixin
     private Connection cluster = new Connection();
 
     @Option(names = "--for", paramLabel = "TIME", description = "How long to send. Default: 1m.")
     private Duration duration = Duration.ofMinutes(1);
+
+    @Option(
+            names = "--steps",
+            paramLabel = "EVENTS_PER_S",
+            split = ",",
+            description = "Rates to send before --rate, to warm a cluster up or to find the most that it holds.")
+    private List<Long> steps = new ArrayList<>();
+
+    @Option(names = "--step-time", paramLabel = "TIME", description = "How long each step lasts. Default: 30s.")
+    private Duration stepTime = Duration.ofSeconds(30);
 
     @Option(names = "--wait-sealed", description = "Then wait until every window is sealed, and check it.")
     private boolean waitSealed;
@@ -75,6 +89,8 @@ public final class LoadCommand implements Subcommand {
 
     @Mixin
     private Output out = new Output();
+
+    private int nodes;
 
     private record Result(boolean exact, String prefix, Figures figures, LoadReport check, Map<String, Object> load) {}
 
@@ -107,6 +123,7 @@ public final class LoadCommand implements Subcommand {
         Shape.require(!every.isZero() && !duration.isZero(), "--for and --every cannot be 0");
         String[] numbers = part.split("/", -1);
         LoadPlan plan = new LoadPlan(shape.part(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1])));
+        plan.beginWith(new Pacer.Steps(steps, stepTime));
         scales.forEach(plan::scale);
         learnScales(cluster.api(), plan);
         return plan;
@@ -114,7 +131,9 @@ public final class LoadCommand implements Subcommand {
 
     /** The first scale that a version is seen with holds, so that a patch which changes its sums shows. */
     private void learnScales(ClusterApi api, LoadPlan plan) {
-        for (JsonNode version : api.get("/v1/status", JsonNode.class).path("versions")) {
+        JsonNode status = api.get("/v1/status", JsonNode.class);
+        nodes = status.path("nodes").size();
+        for (JsonNode version : status.path("versions")) {
             String name = version.path("name").asText();
             BigDecimal scale = new BigDecimal(version.path("build")
                     .path("settings")
@@ -136,7 +155,8 @@ public final class LoadCommand implements Subcommand {
                 // A cluster that cannot answer deploys nothing meanwhile.
             }
         };
-        ScheduledFuture<?> unused = timer.scheduleWithFixedDelay(look, 1, 1, TimeUnit.SECONDS);
+        long gapS = Math.max(1, nodes / NODES_A_SECOND);
+        ScheduledFuture<?> unused = timer.scheduleWithFixedDelay(look, gapS, gapS, TimeUnit.SECONDS);
     }
 
     private void showProgress(ScheduledExecutorService timer, Load load) {
