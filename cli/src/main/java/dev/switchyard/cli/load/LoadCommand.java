@@ -1,7 +1,5 @@
 package dev.switchyard.cli.load;
 
-import java.util.ArrayList;
-import dev.switchyard.load.generate.Pacer;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Failure;
@@ -14,6 +12,7 @@ import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.LoadReport;
 import dev.switchyard.load.Stopwatch;
+import dev.switchyard.load.generate.Pacer;
 import dev.switchyard.load.generate.Shape;
 import dev.switchyard.protocol.Settings;
 import java.math.BigDecimal;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;

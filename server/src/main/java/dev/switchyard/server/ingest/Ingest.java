@@ -40,7 +40,7 @@ public final class Ingest implements AutoCloseable {
 
     private static final long MAX_GATEWAY_BYTES = 256L << 20;
     /** In a larger cluster, a gateway sends through a {@link Relay}. */
-    private static final int MOST_DIRECT_NODES = Integer.getInteger("switchyard.mostDirectNodes", 256);
+    private static final int MOST_DIRECT_NODES = Integer.getInteger("switchyard.mostDirectNodes", 128);
 
     private final ScheduledExecutorService loop = Loops.start("ingest");
     private final Settings settings;
@@ -91,10 +91,10 @@ public final class Ingest implements AutoCloseable {
                 settings.partitioner(), leaders, carrier(self, local, new RpcCarrier(peers)), policy, routing);
         Carrier backfills = carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL));
         backfillToLeaders = new EventRouter(settings.partitioner(), leaders, backfills, policy, routing);
-        relay = new Relay(toLeaders);
+        relay = new Relay(toLeaders, routing);
         toRelays = new EventRouter(
                 settings.partitioner(),
-                Relay.chosenBy(self, this::logs, leaders),
+                new RelayChoice(self, this::logs, leaders, Loops::nowMs),
                 carrier(self, relay, new RpcCarrier(peers, IngestProtocol.RELAY)),
                 policy,
                 routing);

@@ -3,53 +3,85 @@ package dev.switchyard.server.ingest;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
-import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.routing.EventRouter;
-import dev.switchyard.routing.Leaders;
 import dev.switchyard.routing.PartitionIngress;
+import dev.switchyard.transport.TaskLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
  * The middle step in a large cluster, where a gateway that called every leader would send an event or two in each call.
- * A gateway sends all its events for a block of partitions to one node, which gathers them with other gateways' and calls
- * that block's leaders. That node is the leader of one of the block's partitions, so an election replaces a dead one.
+ * A gateway sends all its events for a block of logs to one node, which {@link RelayChoice} names. That node gathers them
+ * with other gateways', and calls the block's leaders once a beat.
  */
 final class Relay implements PartitionIngress {
-    private static final int BLOCK_PARTITIONS = 64;
-    /** More would spread a block's load further, and gather less. */
-    private static final int RELAYS_PER_BLOCK = 8;
+    private static final long PERIOD_MS = 100;
+    /**
+     * Routers send 10 ms before a multiple of their period. So this is half a period after the gateways' round, and just
+     * before one of this node's. A clock that is wrong costs an ack at most one period.
+     */
+    private static final long PHASE_MS = 37;
 
     private final EventRouter toLeaders;
+    private final ScheduledExecutorService loop;
+    private List<Gathered> gathered = new ArrayList<>();
 
-    /** @param toLeaders must not resend what a leader has looked at, so that a run is judged at one log time */
-    Relay(EventRouter toLeaders) {
+    private record Gathered(Bytes events, CompletableFuture<Verdicts> answer) {}
+
+    /**
+     * @param toLeaders must not resend what a leader has looked at, so that a run is judged at one log time
+     * @param loop that router's, so that none of its rounds comes between the runs of one beat
+     */
+    Relay(EventRouter toLeaders, ScheduledExecutorService loop) {
         this.toLeaders = toLeaders;
-    }
-
-    /** Names, in place of each partition's leader, the relay that this gateway uses for it. */
-    static Leaders chosenBy(String gateway, IntSupplier logs, Leaders leaders) {
-        int choice = Math.floorMod(gateway.hashCode(), RELAYS_PER_BLOCK);
-        return partition -> {
-            int first = partition.value() / BLOCK_PARTITIONS * BLOCK_PARTITIONS;
-            int size = Math.min(BLOCK_PARTITIONS, Math.max(logs.getAsInt(), partition.value() + 1) - first);
-            return leaders.leader(GroupId.partition(first + choice * size / RELAYS_PER_BLOCK));
-        };
+        this.loop = loop;
     }
 
     /** The run is one chunk of another router, which this one therefore keeps whole. */
     @Override
-    public CompletableFuture<Verdicts> submit(int partition, Bytes events) {
+    public synchronized CompletableFuture<Verdicts> submit(int partition, Bytes events) {
+        if (gathered.isEmpty()) {
+            long waitMs = Math.floorMod(PHASE_MS - System.currentTimeMillis(), PERIOD_MS);
+            loop.schedule(TaskLoop.guarded(this::passOn), waitMs, TimeUnit.MILLISECONDS);
+        }
+        Gathered run = new Gathered(events, new CompletableFuture<>());
+        gathered.add(run);
+        return run.answer;
+    }
+
+    private synchronized List<Gathered> take() {
+        List<Gathered> runs = gathered;
+        gathered = new ArrayList<>(runs.size());
+        return runs;
+    }
+
+    private void passOn() {
+        for (Gathered run : take()) {
+            try {
+                toLeaders
+                        .submit(run.events, count(run.events), Map.of())
+                        .thenAccept(result -> run.answer.complete(verdicts(result)));
+            } catch (MalformedException e) {
+                run.answer.complete(Verdicts.of(Verdicts.Outcome.MALFORMED));
+            }
+        }
+    }
+
+    private static int count(Bytes events) {
         int count = 0;
         for (EventReader event = new EventReader(events); event.next(); ) {
             count++;
         }
-        return toLeaders.submit(events, count, Map.of()).thenApply(Relay::verdicts);
+        return count;
     }
 
     private static Verdicts verdicts(BatchResult result) {

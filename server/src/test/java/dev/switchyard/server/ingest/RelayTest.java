@@ -20,10 +20,14 @@ import dev.switchyard.routing.RoutingPolicy;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -31,15 +35,55 @@ import org.junit.jupiter.api.Test;
 
 class RelayTest {
     private static final Duration PATIENT = Duration.ofHours(1);
+    private static final ScheduledExecutorService LOOP = GlobalEventExecutor.INSTANCE;
 
     @Test
-    void aGatewayOfAThousandNodesCallsOneRelayForEachBlock() {
-        Leaders relays = Relay.chosenBy("node-7", () -> 2000, group -> "leader of " + group.value());
-        assertThat(IntStream.range(0, 2000)
-                        .mapToObj(GroupId::partition)
-                        .map(relays::leader)
-                        .distinct())
-                .hasSize(32);
+    void amongAThousandNodesNeitherAGatewayNorARelayCallsMoreThan32() {
+        Map<String, Set<Integer>> logsByRelay = new HashMap<>();
+        for (int gateway = 0; gateway < 1000; gateway++) {
+            Leaders choice = new RelayChoice("node-" + gateway, () -> 1000, GroupId::toString, () -> 0);
+            Set<String> called = new HashSet<>();
+            for (int log = 0; log < 1000; log++) {
+                String relay = choice.leader(GroupId.partition(log));
+                called.add(relay);
+                logsByRelay.computeIfAbsent(relay, unused -> new HashSet<>()).add(log);
+            }
+            assertThat(called).hasSize(32);
+        }
+        assertThat(logsByRelay).hasSize(500);
+        assertThat(logsByRelay.values()).allMatch(logs -> logs.size() <= 32);
+    }
+
+    @Test
+    void aLogThatCannotElectALeaderIsPassedOverAsARelay() {
+        AtomicLong nowMs = new AtomicLong();
+        Set<String> leaderless = new HashSet<>();
+        Leaders leaders = group -> leaderless.contains(group.toString()) ? null : group.toString();
+        Leaders choice = new RelayChoice("node-7", () -> 1000, leaders, nowMs::get);
+        GroupId log = GroupId.partition(40);
+        leaderless.add(choice.leader(log));
+        for (; nowMs.get() <= 2_000; nowMs.addAndGet(100)) {
+            assertThat(choice.leader(log)).isNull();
+        }
+        assertThat(choice.leader(log)).isNotNull().isNotIn(leaderless);
+    }
+
+    @Test
+    void runsThatComeWithinOneBeatReachTheirLeaderInOneCall() throws Exception {
+        AtomicLong calls = new AtomicLong();
+        Function<Bytes, Verdicts> leader = run -> new Verdicts(Outcome.JUDGED, calls.incrementAndGet(), accepted(run));
+        try (EventRouter router = router(group -> "a:1", leader, PATIENT)) {
+            Relay relay = new Relay(router, LOOP);
+            List<CompletableFuture<Verdicts>> answers = LOOP.submit(() -> List.of(
+                            relay.submit(0, events(0, 3)),
+                            relay.submit(0, Bytes.of(Arrays.copyOf(events(3, 1).copy(), 9))),
+                            relay.submit(0, events(5, 1))))
+                    .get();
+            assertThat(answers.get(0).join().codes()).hasSize(3);
+            assertThat(answers.get(1).join().outcome()).isEqualTo(Outcome.MALFORMED);
+            assertThat(answers.get(2).join().codes()).hasSize(1);
+            assertThat(calls).hasValue(1);
+        }
     }
 
     @Test
@@ -48,17 +92,15 @@ class RelayTest {
         Map<Long, Long> loggedAtS = new ConcurrentHashMap<>();
         Function<Bytes, Verdicts> leader = run -> {
             long nowS = logTimeS.incrementAndGet();
-            int count = 0;
-            for (EventReader event = new EventReader(run); event.next(); count++) {
+            for (EventReader event = new EventReader(run); event.next(); ) {
                 assertThat(loggedAtS.put(event.timeNanos(), nowS)).isNull();
             }
-            byte[] codes = new byte[count];
-            Arrays.fill(codes, Verdict.ACCEPTED.code());
-            return new Verdicts(Outcome.JUDGED, nowS, codes);
+            return new Verdicts(Outcome.JUDGED, nowS, accepted(run));
         };
         try (EventRouter router = router(group -> "a:1", leader, PATIENT)) {
+            Relay relay = new Relay(router, LOOP);
             List<CompletableFuture<Verdicts>> answers = IntStream.range(0, 20)
-                    .mapToObj(run -> new Relay(router).submit(0, events(run * 100, 100)))
+                    .mapToObj(run -> relay.submit(0, events(run * 100, 100)))
                     .toList();
             for (long event = 0; event < 2000; event++) {
                 assertThat(answers.get((int) event / 100).join().loggedAtS()).isEqualTo(loggedAtS.get(event));
@@ -77,9 +119,17 @@ class RelayTest {
         assertThat(doubtful.codes()).containsExactly(Verdict.UNKNOWN.code());
     }
 
+    private static byte[] accepted(Bytes run) {
+        Encoder codes = new Encoder();
+        for (EventReader event = new EventReader(run); event.next(); ) {
+            codes.putByte(Verdict.ACCEPTED.code());
+        }
+        return codes.bytes().copy();
+    }
+
     private static Verdicts relayed(Leaders leaders, Outcome outcome, Duration patience) {
         try (EventRouter router = router(leaders, run -> Verdicts.of(outcome), patience)) {
-            return new Relay(router).submit(0, events(0, 1)).join();
+            return new Relay(router, LOOP).submit(0, events(0, 1)).join();
         }
     }
 
@@ -88,11 +138,7 @@ class RelayTest {
                 .map(run -> CompletableFuture.completedFuture(leader.apply(run.events())))
                 .toList();
         return new EventRouter(
-                new Partitioner(1, 1, 1),
-                leaders,
-                carrier,
-                RoutingPolicy.forGateway(patience, 1 << 28),
-                GlobalEventExecutor.INSTANCE);
+                new Partitioner(1, 1, 1), leaders, carrier, RoutingPolicy.forGateway(patience, 1 << 28), LOOP);
     }
 
     /** Of a kilobyte each, and told apart by their times. */
