@@ -4,6 +4,7 @@ import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.Changes.Change;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.AdjustmentPages;
+import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Csv;
 import dev.switchyard.connectors.Line;
 import dev.switchyard.protocol.Durations;
@@ -26,6 +27,7 @@ final class Copier {
     private final Schema schema;
     private final Sql sql;
     private final Staging adjustments;
+    private final MergedValues merged;
     private final List<WindowWriter> writers = new ArrayList<>();
     private final Executor threads;
 
@@ -35,7 +37,9 @@ final class Copier {
         this.schema = schema;
         this.threads = threads;
         sql = connections.get(0);
-        adjustments = new Staging(sql, "adjustments", "position, window_s, window_start, reason, version, at, state");
+        adjustments = new Staging(
+                sql, "adjustments", "adjustments", "position, window_s, window_start, reason, version, at, state");
+        merged = new MergedValues(api, sql);
         connections.forEach(connection -> writers.add(new WindowWriter(api, connection)));
     }
 
@@ -60,16 +64,17 @@ final class Copier {
     }
 
     /** Stores every adjustment made before this call, and returns how many were new. */
-    long copyAdjustments(Instant logTime) {
+    long copyAdjustments(ClusterFacts cluster) {
         LongAdder stored = new LongAdder();
         AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), null, page -> {
-            page.adjustments().forEach(adjustment -> stage(adjustment, logTime));
+            page.adjustments().forEach(adjustment -> stage(adjustment, cluster.logTime()));
             adjustments.finish();
             stored.add(
                     sql.update("INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
                             + Staging.LINE_COLUMNS + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING"));
             schema.advance(Schema.Position.ADJUSTMENTS, page.next());
         });
+        merged.storeAll(cluster);
         return stored.sum();
     }
 

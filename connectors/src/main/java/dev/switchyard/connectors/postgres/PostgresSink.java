@@ -88,7 +88,7 @@ final class PostgresSink {
             for (ClusterFacts now = first; now.clusterId().equals(first.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
                 boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, Duration.ZERO);
-                adjustments += copier.copyAdjustments(now.logTime());
+                adjustments += copier.copyAdjustments(now);
                 schema.prune(now.logTime());
                 databaseOutage.end();
                 clusterOutage.end();

@@ -25,9 +25,9 @@ final class Staging {
     private @Nullable CopyIn copy;
 
     /** @param ownColumns those of {@code like} that come before a {@link Line}'s */
-    Staging(Sql sql, String like, String ownColumns) {
+    Staging(Sql sql, String name, String like, String ownColumns) {
         this.sql = sql;
-        table = "pg_temp.incoming_" + like;
+        table = "pg_temp.incoming_" + name;
         sql.update("CREATE TEMPORARY TABLE %s ON COMMIT DELETE ROWS AS SELECT %s, %s FROM %s WITH NO DATA"
                 .formatted(table, ownColumns, LINE_COLUMNS, like));
         sql.commit();
@@ -95,6 +95,10 @@ final class Staging {
         Map<String, String> escaped = new TreeMap<>();
         dimensions.forEach((name, value) -> escaped.put(escape(name), escape(value)));
         return Csv.quote(Json.MAPPER.valueToTree(escaped).toString());
+    }
+
+    static String unescape(String stored) {
+        return stored.replace("\1" + "0", "\0").replace("\1" + "1", "\1");
     }
 
     private static String escape(String name) {

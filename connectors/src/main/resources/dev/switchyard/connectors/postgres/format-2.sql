@@ -28,29 +28,34 @@ CREATE TABLE adjustments (
     aggregate text NOT NULL,
     dimensions jsonb NOT NULL,
     value numeric,
-    state json
+    state json,
+    merged boolean NOT NULL DEFAULT false,
+    merged_value numeric
 );
 CREATE INDEX ON adjustments (window_s, window_start);
+CREATE INDEX ON adjustments (window_s, window_start)
+    WHERE NOT merged AND reason = 'backfill' AND aggregate IN ('latest', 'distinct');
 
 -- A restated value replaces all before it, and a backfilled one merges. Merging a latest or distinct value needs state
--- that totals does not hold, so such a value is null rather than wrong.
+-- that totals does not hold, so the sink stores the cluster's result with the backfill, once the window is sealed.
 CREATE VIEW adjusted_totals AS
 SELECT window_s, window_start, tenant, meter, aggregate, dimensions,
     sum(count)::bigint AS count, sum(sum) AS sum, sum(without_value)::bigint AS without_value,
     CASE
         WHEN aggregate = 'max' THEN max(value) FILTER (WHERE holds)
         WHEN aggregate = 'min' OR count(*) FILTER (WHERE holds) = 1 THEN min(value) FILTER (WHERE holds)
+        WHEN aggregate <> 'sum' THEN (array_agg(merged_value ORDER BY position DESC))[1]
     END AS value
 FROM (
     SELECT *, position >= max(CASE WHEN reason = 'restated' THEN position ELSE 0 END)
         OVER (PARTITION BY window_s, window_start, tenant, meter, aggregate, dimensions) AS holds
     FROM (
         SELECT window_s, window_start, tenant, meter, aggregate, dimensions, count, sum, without_value, value,
-            0::bigint AS position, ''::text AS reason
+            0::bigint AS position, ''::text AS reason, NULL::numeric AS merged_value
         FROM totals
         UNION ALL
         SELECT window_s, window_start, tenant, meter, aggregate, dimensions, count, sum, without_value, value,
-            position, reason
+            position, reason, merged_value
         FROM adjustments
     ) AS parts
 ) AS marked

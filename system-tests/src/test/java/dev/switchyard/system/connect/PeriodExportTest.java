@@ -92,7 +92,8 @@ class PeriodExportTest {
                     .containsExactly(
                             "calls sum 1 1", "last latest 1 0 5", "peak max eu 1 0 5", "users distinct 15000 0 15000");
             assertThat(postgres.sql(row.formatted("adjusted_totals", large)))
-                    .containsExactly("calls sum 2 2", "last latest 2 0", "peak max eu 2 0 7", "users distinct 15002 0");
+                    .containsExactly(
+                            "calls sum 2 2", "last latest 2 0 8", "peak max eu 2 0 7", "users distinct 15002 0 15001");
         }
     }
 

@@ -3,20 +3,25 @@ package dev.switchyard.system.connect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Switchyard;
 import dev.switchyard.connectors.postgres.DatabaseUrl;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.system.Cli;
 import dev.switchyard.system.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,6 +97,57 @@ class PostgresSinkTest {
         assertThat(postgres.sql("SELECT concat_ws(' ', aggregate, dimensions, count, value) FROM defined.totals"
                         + " WHERE window_s = 2 AND tenant = 'defined' ORDER BY 1"))
                 .containsExactly("distinct {} 4 2", "max {\"value\": \"1\"} 1 1", "max {\"value\": \"2\"} 1 2");
+    }
+
+    @Test
+    void backfilledLatestAndDistinctValuesAreThoseOfTheExport(@TempDir Path dir) throws IOException {
+        CLUSTER.done("patch", "v1", "--set", """
+                meters=[{"name": "last", "type": "merged", "aggregate": "latest"},
+                        {"name": "users", "type": "merged", "aggregate": "distinct"}]""");
+        // Enough that some share a range of buckets, and one name that is stored escaped.
+        List<String> tenants = Stream.concat(
+                        IntStream.range(0, 20).mapToObj(i -> "merged" + i), Stream.of("merged\1" + "0"))
+                .toList();
+        Instant start = Instant.ofEpochSecond(Events.window(Instant.now()).startS());
+        post(tenants, start.plusMillis(500), 5);
+        post(tenants, start.plusMillis(900), 7);
+        awaitSealed(CLUSTER, start);
+
+        post(tenants, start.plusMillis(100), 5, "--backfill");
+        post(tenants, start.plusMillis(200), 9, "--backfill");
+        sink(CLUSTER, "merged").exits(0);
+        assertThat(adjustedValues()).hasSize(2 * tenants.size()).containsOnly("last 4 7", "users 4 3");
+
+        post(tenants, start.plusMillis(950), 2, "--backfill");
+        sink(CLUSTER, "merged").exits(0);
+        assertThat(adjustedValues()).containsOnly("last 5 2", "users 5 4");
+
+        Path file = dir.resolve("export.jsonl");
+        CLUSTER.run("export", "--from", start, "--to", start.plusSeconds(2), "--format", "jsonl", "--out", file)
+                .exits(0);
+        List<String> exported = new ArrayList<>();
+        for (String line : Files.readAllLines(file)) {
+            JsonNode row = Json.MAPPER.readTree(line);
+            if (row.path("tenant").asText().startsWith("merged")) {
+                exported.add(row.path("meter").asText() + " " + row.path("count") + " "
+                        + row.path("value").asText());
+            }
+        }
+        assertThat(exported).containsExactlyInAnyOrderElementsOf(adjustedValues());
+    }
+
+    private static void post(List<String> tenants, Instant time, int value, String... options) throws IOException {
+        Path file = Files.write(
+                CLUSTER.dir().resolve("merged.jsonl"),
+                tenants.stream()
+                        .map(tenant -> Events.json(tenant, "merged", time, time, value))
+                        .toList());
+        CLUSTER.done(Stream.concat(Stream.of("send", file), Stream.of(options)).toArray());
+    }
+
+    private static List<String> adjustedValues() {
+        return postgres.sql("SELECT concat_ws(' ', meter, count, value) FROM merged.adjusted_totals"
+                + " WHERE window_s = 2 AND tenant LIKE 'merged%'");
     }
 
     @Test

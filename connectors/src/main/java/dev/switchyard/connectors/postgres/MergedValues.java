@@ -1,0 +1,124 @@
+package dev.switchyard.connectors.postgres;
+
+import dev.switchyard.client.api.ApiException;
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.connectors.ClusterFacts;
+import dev.switchyard.connectors.Line;
+import dev.switchyard.core.rows.Row;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the value of each {@code latest} or {@code distinct} row that a backfill has added to. Merging those takes times
+ * and members that only the cluster has, so it asks as an export does, once the window is sealed.
+ */
+final class MergedValues {
+    private static final Logger LOG = LoggerFactory.getLogger(MergedValues.class);
+    private static final int MAX_BUCKETS = 256;
+    private static final int UNSEALED = 409;
+    private static final int GONE = 410;
+    private static final int TOO_LARGE = 413;
+
+    /** Spelled as the index on it is. */
+    private static final String UNMERGED = "NOT merged AND reason = 'backfill' AND aggregate IN ('latest', 'distinct')";
+
+    private static final String OF_WINDOW = UNMERGED + " AND window_s = ? AND window_start = ? AND position <= ?";
+
+    private static final String STORE = """
+            UPDATE adjustments AS old SET merged_value = new.value, merged = true
+            FROM (SELECT tenant, meter, aggregate AS kind, dimensions, value FROM pg_temp.incoming_merged) AS new
+            WHERE (old.tenant, old.meter, old.aggregate, old.dimensions) = (new.tenant, new.meter, new.kind, new.dimensions)
+            AND\s""" + OF_WINDOW;
+
+    private final ClusterApi api;
+    private final Sql sql;
+    private final Staging staging;
+
+    /** A window's backfills up to a position. One that another sink stores meanwhile may not be in the reply. */
+    private record Due(Window window, long position) {
+        Object[] values() {
+            return new Object[] {window.sizeS(), Instant.ofEpochSecond(window.startS()), position};
+        }
+    }
+
+    MergedValues(ClusterApi api, Sql sql) {
+        this.api = api;
+        this.sql = sql;
+        staging = new Staging(sql, "merged", "adjustments", "window_s");
+    }
+
+    void storeAll(ClusterFacts cluster) {
+        List<String> windows =
+                sql.query("SELECT concat_ws(' ', window_s, extract(epoch FROM window_start)::bigint, max(position))"
+                        + " FROM adjustments WHERE " + UNMERGED + " GROUP BY window_s, window_start");
+        sql.commit();
+        for (String found : windows) {
+            String[] parts = found.split(" ", 3);
+            Window window = new Window(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+            if (cluster.settings().sealsAtS(window) <= cluster.logTime().getEpochSecond()) {
+                store(new Due(window, Long.parseLong(parts[2])));
+            }
+        }
+    }
+
+    private void store(Due due) {
+        List<String> tenants = sql.query("SELECT DISTINCT tenant FROM adjustments WHERE " + OF_WINDOW, due.values());
+        sql.commit();
+        try {
+            tenants.stream()
+                    .map(Staging::unescape)
+                    .sorted(Comparator.comparingInt(Partitioner::bucket))
+                    .collect(Collectors.groupingBy(tenant -> Partitioner.bucket(tenant) / MAX_BUCKETS))
+                    .values()
+                    .forEach(near -> store(due, near));
+        } catch (ApiException e) {
+            if (e.status() == UNSEALED) {
+                return;
+            }
+            if (e.status() != GONE) {
+                throw e;
+            }
+            LOG.error("Backfilled values of window {} stay null: the cluster no longer keeps it", due.window);
+        }
+        sql.update("UPDATE adjustments SET merged = true WHERE " + OF_WINDOW, due.values());
+        sql.commit();
+    }
+
+    /** @param tenants in the order of their buckets */
+    private void store(Due due, List<String> tenants) {
+        String query = tenants.size() == 1
+                ? "tenant=" + ClusterApi.escape(tenants.get(0))
+                : "buckets=" + Partitioner.bucket(tenants.get(0)) + "-"
+                        + Partitioner.bucket(tenants.get(tenants.size() - 1));
+        try {
+            stage(Bytes.of(api.getBytes(ClusterApi.path(due.window) + "/adjusted-rows?" + query)), Set.copyOf(tenants));
+            sql.update(STORE, due.values());
+            sql.commit();
+        } catch (ApiException e) {
+            if (e.status() != TOO_LARGE || tenants.size() == 1) {
+                throw e;
+            }
+            store(due, tenants.subList(0, tenants.size() / 2));
+            store(due, tenants.subList(tenants.size() / 2, tenants.size()));
+        }
+    }
+
+    private void stage(Bytes rows, Set<String> tenants) {
+        for (Row row : Row.merged(List.of(rows))) {
+            boolean merges = row.aggregate() == Aggregate.LATEST || row.aggregate() == Aggregate.DISTINCT;
+            if (merges && tenants.contains(row.tenant())) {
+                staging.add("", Line.of(row));
+            }
+        }
+        staging.finish();
+    }
+}
