@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,11 @@ final class JobLoader {
 
     private final Supplier<Job> instances;
     private final Map<String, String> settings;
-    private volatile @Nullable IllegalStateException lateUse;
+    private final Consumer<IllegalStateException> onLateUse;
 
-    JobLoader(@Nullable String jar, Map<String, String> settings) throws MalformedURLException {
+    JobLoader(@Nullable String jar, Map<String, String> settings, Consumer<IllegalStateException> onLateUse)
+            throws MalformedURLException {
+        this.onLateUse = onLateUse;
         this.settings = Map.copyOf(settings);
         instances = jar == null ? StockJob::new : provider(Path.of(jar));
     }
@@ -30,18 +33,7 @@ final class JobLoader {
         Job job = instances.get();
         Thread.currentThread().setContextClassLoader(job.getClass().getClassLoader());
         job.configure(settings);
-        return job instanceof StockJob ? job : new UserJob(job, late -> lateUse = late);
-    }
-
-    /**
-     * Throws for good once the job has used an event too late. A replay would outrun the job's other thread, and commit
-     * totals that lack its additions.
-     */
-    void requireNoLateUse() {
-        IllegalStateException late = lateUse;
-        if (late != null) {
-            throw late;
-        }
+        return job instanceof StockJob ? job : new UserJob(job, onLateUse);
     }
 
     private static Supplier<Job> provider(Path jar) throws MalformedURLException {

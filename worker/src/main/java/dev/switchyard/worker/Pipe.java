@@ -44,6 +44,8 @@ public final class Pipe {
         STUCK,
         /** From the worker: why it is about to end, or nothing if it has just blamed an event. */
         LAST_WORDS,
+        /** From the worker: the job has used an event after it had returned from it, at this place. */
+        LATE_USE,
         /** From the worker, every second: how busy it is, in thousandths. */
         BEAT,
         /** To the worker, which sends it back when the run has finished the entries before it. */

@@ -47,7 +47,6 @@ final class Runner implements Runnable {
     }
 
     private final WorkerMessages.Setup setup;
-    private final JobLoader jobs;
     private final AtomicInteger allRuns;
     private final JobThreads threads;
     private final Consumer<Message> out;
@@ -68,7 +67,6 @@ final class Runner implements Runnable {
     /** @param allRuns counts the runs of all the worker's threads */
     Runner(WorkerMessages.Setup setup, JobLoader jobs, AtomicInteger allRuns, Consumer<Message> out) {
         this.setup = setup;
-        this.jobs = jobs;
         this.allRuns = allRuns;
         this.out = out;
         // The other half is for the node, whose acks come first.
@@ -109,7 +107,6 @@ final class Runner implements Runnable {
     private void open(WorkerMessages.Open open) {
         Task task = open.task();
         Consumer<Commit> commits = commit -> {
-            jobs.requireNoLateUse();
             Encoder body = new Encoder(commit.bytes());
             commit.write(body);
             out.accept(new Message(Kind.COMMIT, task.attempt(), 0, body.bytes()));

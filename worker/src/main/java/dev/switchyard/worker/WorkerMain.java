@@ -99,7 +99,7 @@ public final class WorkerMain {
         JobLoader jobs;
         try {
             setup = WorkerMessages.Setup.decode(body);
-            jobs = new JobLoader(setup.jar(), setup.build().settings());
+            jobs = new JobLoader(setup.jar(), setup.build().settings(), this::usedLate);
             jobs.create();
         } catch (Throwable e) {
             String why = e instanceof IllegalArgumentException ? String.valueOf(e.getMessage()) : Runner.describe(e);
@@ -141,6 +141,11 @@ public final class WorkerMain {
     private void exits() {
         LockSupport.parkNanos(EXIT_WAIT_NANOS);
         runners.forEach(runner -> blame(runner, "the process exited"));
+    }
+
+    /** On the job's own thread, before it is thrown at, so the node hears of it before any later commit. */
+    private void usedLate(IllegalStateException late) {
+        send(new Message(Kind.LATE_USE, 0, 0, Bytes.utf8(Runner.describe(late))));
     }
 
     private void hangs(Runner runner) {

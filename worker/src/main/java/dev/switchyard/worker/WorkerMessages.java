@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The records that travel in a {@link Pipe}. None is JSON, because loading a mapper would be most of a worker's start. */
 public final class WorkerMessages {
     /** Of all messages. The files under a running node can be replaced by another release's. */
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
 
     /** The jar is null for the stock job. */
     public record Setup(

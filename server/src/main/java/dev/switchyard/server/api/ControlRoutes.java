@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's status, and what operators ask of it. */
 final class ControlRoutes {
+    private static final String NOT_RECOMPUTED =
+            "Its totals may lack additions of the old build, and could not be computed again: ";
+    private static final String SEALED_LACK =
+            "The old build added too late, so windows that it has sealed may lack additions: correct them with `switchyard restate`";
+
     private final ControlClient control;
     private final Executor renderers;
 
@@ -89,7 +94,7 @@ final class ControlRoutes {
 
     private CompletableFuture<Response> command(Request request) {
         Command command = request.json(Command.class);
-        CompletableFuture<Outcome> outcome = command instanceof Command.Patch patch && !patch.recompute()
+        CompletableFuture<Outcome> outcome = command instanceof Command.Patch patch
                 ? patch(patch, request.grant())
                 : control.execute(command, request.grant());
         return outcome.thenApply(ControlRoutes::render);
@@ -108,16 +113,16 @@ final class ControlRoutes {
     private CompletableFuture<Outcome> recomputeOrPatch(Command.Patch patch, Grant grant) {
         Command recompute = new Command.Patch(patch.version(), patch.jarSha256(), patch.settings(), patch.like(), true);
         return control.execute(recompute, grant)
-                .thenCompose(tried -> tried.kind() != Outcome.Kind.REFUSED
+                .thenCompose(tried -> tried.kind() != Outcome.Kind.REFUSED || patch.recompute()
                         ? CompletableFuture.completedFuture(tried)
-                        : control.execute(patch, grant).thenApply(plain -> warned(plain, tried.message())));
+                        : control.execute(patch, grant)
+                                .thenApply(plain -> warned(plain, NOT_RECOMPUTED + tried.message())))
+                .thenApply(patched -> warned(patched, SEALED_LACK));
     }
 
-    private static Outcome warned(Outcome patched, String refusal) {
-        String warning =
-                ". Its totals may lack additions of the old build, and could not be computed again: " + refusal;
+    private static Outcome warned(Outcome patched, String warning) {
         return patched.succeeded()
-                ? new Outcome(patched.kind(), patched.message() + warning, patched.reply())
+                ? new Outcome(patched.kind(), patched.message() + ". " + warning, patched.reply())
                 : patched;
     }
 

@@ -1,6 +1,7 @@
 package dev.switchyard.server.worker;
 
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
 import java.io.IOException;
@@ -37,10 +38,21 @@ public final class SideWorkers {
 
     private final Settings settings;
     private final ClusterLink link;
+    private final LateUses lateUses;
     private final Executor starter;
     private final Map<Build, Shared> running = new HashMap<>();
 
     public SideWorkers(Settings settings, ClusterLink link, Executor starter) {
+        this(
+                settings,
+                link,
+                new LateUses(
+                        Path.of(System.getProperty("java.io.tmpdir"), "switchyard-" + java.util.UUID.randomUUID())),
+                starter);
+    }
+
+    SideWorkers(Settings settings, ClusterLink link, LateUses lateUses, Executor starter) {
+        this.lateUses = lateUses;
         this.settings = settings;
         this.link = link;
         this.starter = starter;
@@ -48,6 +60,10 @@ public final class SideWorkers {
 
     /** The process is ready when the future completes, and is kept until {@code until} does. */
     public synchronized CompletableFuture<WorkerProcess> lease(Build build, CompletableFuture<?> until) {
+        WorkerReport.Stuck late = lateUses.of(build);
+        if (late != null) {
+            return CompletableFuture.failedFuture(new IllegalStateException(late.error()));
+        }
         Shared shared =
                 running.compute(build, (key, old) -> old == null || old.hasEnded() ? new Shared(start(build)) : old);
         shared.users++;
@@ -70,7 +86,7 @@ public final class SideWorkers {
         return jar.thenApplyAsync(
                 path -> {
                     try {
-                        return new WorkerProcess("side", settings, build, path);
+                        return new WorkerProcess("side", settings, build, path, error -> lateUses.add(build, error));
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,6 +36,7 @@ final class Supervised {
     private final Lane lane;
     private final Settings settings;
     private final ClusterLink link;
+    private final LateUses lateUses;
     private final Runnable onReady;
     private @Nullable CompletableFuture<Path> jar;
     private long startedMs;
@@ -51,7 +53,8 @@ final class Supervised {
     private volatile WorkerReport.@Nullable Stuck failedStart;
     private final AtomicInteger crashes = new AtomicInteger();
 
-    Supervised(Lane lane, Build build, Settings settings, ClusterLink link, Runnable onReady) {
+    Supervised(Lane lane, Build build, Settings settings, ClusterLink link, LateUses lateUses, Runnable onReady) {
+        this.lateUses = lateUses;
         this.lane = lane;
         this.build = build;
         this.settings = settings;
@@ -92,7 +95,10 @@ final class Supervised {
             stopPredecessor();
         }
         WorkerProcess running = process;
-        if (running == null) {
+        if (lateUses.of(build) != null) {
+            stop();
+            process = null;
+        } else if (running == null) {
             if (nowMs >= startAtMs) {
                 start(nowMs);
             }
@@ -137,8 +143,12 @@ final class Supervised {
         }
         startedMs = nowMs;
         try {
-            WorkerProcess started =
-                    new WorkerProcess(lane.toString(), settings, build, jar == null ? null : jar.join());
+            WorkerProcess started = new WorkerProcess(
+                    lane.toString(),
+                    settings,
+                    build,
+                    jar == null ? null : jar.join(),
+                    error -> lateUses.add(build, error));
             if (pauseMs >= STUCK_PAUSE_MS) {
                 started.keepsDying();
             }
@@ -200,7 +210,8 @@ final class Supervised {
     /** A process that dies takes the runs of all partitions with it. */
     private List<WorkerReport.Stuck> stuckOnceForEachCause() {
         Set<String> causes = new HashSet<>();
-        return Stream.concat(Stream.ofNullable(failedStart), stuck.values().stream())
+        return Stream.concat(
+                        Stream.of(lateUses.of(build), failedStart).filter(Objects::nonNull), stuck.values().stream())
                 .filter(each -> each.hasEvent() || causes.add(each.error()))
                 .toList();
     }

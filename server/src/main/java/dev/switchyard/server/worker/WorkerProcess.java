@@ -35,6 +35,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One child JVM that runs one build. Any thread may call it, and none is ever blocked by the child. */
@@ -48,6 +49,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
 
     private final Settings settings;
     private final Build build;
+    private final Consumer<String> onLateUse;
     private final Process process;
     private final Pipe pipe;
     /** Bounded by the credit of each run. */
@@ -60,12 +62,16 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     private volatile @Nullable String loadError;
     private volatile double busyShare;
     private volatile boolean ended;
+    private boolean usedLate;
     private volatile boolean keepsDying;
     private volatile boolean dismissed;
     private volatile @Nullable String lastWords;
     private volatile @Nullable String causeOfDeath;
 
-    public WorkerProcess(String name, Settings settings, Build build, @Nullable Path jar) throws IOException {
+    /** @param onLateUse is told the error, and then the process is ended */
+    public WorkerProcess(String name, Settings settings, Build build, @Nullable Path jar, Consumer<String> onLateUse)
+            throws IOException {
+        this.onLateUse = onLateUse;
         this.settings = settings;
         this.build = build;
         process = WorkerLaunch.of(name).start();
@@ -179,7 +185,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
 
     private void read() {
         try {
-            while (loadError == null) {
+            while (loadError == null && !usedLate) {
                 receive(pipe.read(2 * CommitCheck.MAX_CHUNK_BYTES));
                 silentLooks.set(0);
             }
@@ -228,6 +234,12 @@ public final class WorkerProcess implements Worker, AutoCloseable {
                 ready.complete(null);
             }
             case LOAD_ERROR -> loadError = new String(message.body().array(), UTF_8);
+            case LATE_USE -> {
+                String error = new String(message.body().array(), UTF_8);
+                usedLate = true;
+                lastWords = error;
+                onLateUse.accept(error);
+            }
             case BEAT -> busyShare = message.number() / 1000.0;
             case STUCK -> end(message.attempt(), WorkerMessages.decodeStuck(message.body()));
             case LAST_WORDS ->

@@ -6,11 +6,13 @@ import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.runtime.Loop;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class Workers implements AutoCloseable {
     private static final long MOST_HOLD_MS = 40_000;
 
     private final Settings settings;
+    private final LateUses lateUses;
     private final Loop loop = new Loop("workers");
     private final Map<Lane, Supervised> lanes = new ConcurrentHashMap<>();
     private final Map<Lane, Long> shadowsWantedAtMs = new ConcurrentHashMap<>();
@@ -30,7 +33,16 @@ public final class Workers implements AutoCloseable {
     private boolean released;
 
     public Workers(Settings settings) {
+        this(settings, Path.of(System.getProperty("java.io.tmpdir"), "switchyard-" + java.util.UUID.randomUUID()));
+    }
+
+    public Workers(Settings settings, Path dataFolder) {
         this.settings = settings;
+        lateUses = new LateUses(dataFolder);
+    }
+
+    public SideWorkers side(ClusterLink link, Executor starter) {
+        return new SideWorkers(settings, link, lateUses, starter);
     }
 
     /**
@@ -85,13 +97,13 @@ public final class Workers implements AutoCloseable {
                 lanes.remove(lane);
                 supervised.stop();
             } else if (!build.equals(supervised.build)) {
-                Supervised patched = new Supervised(lane, build, settings, link, onReady);
+                Supervised patched = new Supervised(lane, build, settings, link, lateUses, onReady);
                 patched.succeed(supervised, nowMs);
                 lanes.put(lane, patched);
             }
         });
         wanted.forEach((lane, build) ->
-                lanes.computeIfAbsent(lane, added -> new Supervised(lane, build, settings, link, onReady)));
+                lanes.computeIfAbsent(lane, added -> new Supervised(lane, build, settings, link, lateUses, onReady)));
         if (released) {
             lanes.values().forEach(supervised -> supervised.look(nowMs));
         }

@@ -4,16 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.job.internal.JobCall;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SupervisedTest {
     private final Semaphore ready = new Semaphore(0);
+
+    @TempDir
+    Path data;
 
     @Test
     void aPatchedLaneKeepsItsOldWorkerUntilTheNewOneIsReady() throws InterruptedException {
@@ -63,6 +70,17 @@ class SupervisedTest {
     }
 
     @Test
+    void aBuildThatAddedTooLateIsStuckAfterItsNodeRestartsAndItsPatchIsNot() {
+        new LateUses(data).add(new Build("old", null, Map.of()), JobCall.LATE_USE);
+
+        Supervised restarted = stock("old");
+        restarted.look(0);
+        assertThat(restarted.ready()).isNull();
+        assertThat(restarted.report().stuck()).singleElement().matches(WorkerReport.Stuck::spoilsCommits);
+        assertThat(stock("patched").report().stuck()).isEmpty();
+    }
+
+    @Test
     void onlyAWorkerThatDiesYoungWaitsAndLongestIfAnEventWasToBlame() {
         assertThat(Supervised.nextPauseMs(10_000, 60_000, true)).isZero();
         assertThat(Supervised.nextPauseMs(0, 1_000, false)).isEqualTo(250);
@@ -76,6 +94,12 @@ class SupervisedTest {
                     throw new UnsupportedOperationException("the stock job needs no jar");
                 });
         Settings settings = Settings.of(List.of(60L), 900, 300, 2, 1);
-        return new Supervised(Lane.owner("v1"), new Build(build, null, Map.of()), settings, unused, ready::release);
+        return new Supervised(
+                Lane.owner("v1"),
+                new Build(build, null, Map.of()),
+                settings,
+                unused,
+                new LateUses(data),
+                ready::release);
     }
 }

@@ -1,0 +1,52 @@
+package dev.switchyard.server.worker;
+
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.raft.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The builds that have used an event on this node after {@code process} returned. Their totals lack additions, and a replay
+ * would outrun the job's other thread and commit the same totals. So they stay stuck until a patch, also through restarts.
+ */
+final class LateUses {
+    private static final Logger LOG = LoggerFactory.getLogger(LateUses.class);
+
+    private record Stored(Map<String, WorkerReport.Stuck> byBuild) {}
+
+    private final Path file;
+    private final Map<String, WorkerReport.Stuck> byBuild = new ConcurrentHashMap<>();
+
+    LateUses(Path dataFolder) {
+        file = dataFolder.resolve("late-uses");
+        try {
+            Stored stored = Disk.readRecord(file, Stored.class);
+            byBuild.putAll(stored == null ? Map.of() : stored.byBuild);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    WorkerReport.@Nullable Stuck of(Build build) {
+        return byBuild.get(build.id());
+    }
+
+    synchronized void add(Build build, String error) {
+        if (byBuild.putIfAbsent(build.id(), WorkerReport.Stuck.withoutEvent(0, Instant.now(), error)) == null) {
+            LOG.error("Totals of build {} may lack additions: {}", build.id(), error);
+            try {
+                Disk.writeRecord(file, new Stored(byBuild));
+            } catch (IOException e) {
+                LOG.error("Could not store that, so a restart of this node will forget it", e);
+            }
+        }
+    }
+}
