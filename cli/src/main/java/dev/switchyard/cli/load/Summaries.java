@@ -6,6 +6,7 @@ import dev.switchyard.load.LoadReport;
 import dev.switchyard.load.verify.EventCounts;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,17 +21,20 @@ final class Summaries {
     static String progress(Figures figures, LoadReport report) {
         return String.format(
                 Locale.ROOT,
-                "%,11d events/s, ack p99 %s, read p99 %s, %,d reads checked, %,d windows sealed, %,d wrong",
+                "%,11d events/s, ack p99 %s, median %s, read p99 %s, final in %s,"
+                        + " %,d reads checked, %,d windows sealed, %,d wrong",
                 figures.eventsPerS(),
-                p99(figures.ack()),
-                p99(figures.tenantRead()),
+                ms(figures.ack(), Figures.Latency::p99Ms),
+                ms(figures.ack(), Figures.Latency::p50Ms),
+                ms(figures.tenantRead(), Figures.Latency::p99Ms),
+                ms(figures.timeToFinal(), Figures.Latency::maxMs),
                 report.readsChecked(),
                 report.windowsSealed(),
                 report.violations());
     }
 
-    private static String p99(Figures.@Nullable Latency latency) {
-        return latency == null ? "-" : latency.p99Ms() + " ms";
+    private static String ms(Figures.@Nullable Latency latency, ToDoubleFunction<Figures.Latency> figure) {
+        return latency == null ? "-" : figure.applyAsDouble(latency) + " ms";
     }
 
     static String latencies(Figures figures) {
