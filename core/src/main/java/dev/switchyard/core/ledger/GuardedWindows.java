@@ -116,7 +116,7 @@ final class GuardedWindows {
                         lane.role() == Lane.Role.CLEARANCE && lane.version().equals(candidate))
                 .map(Lane::number)
                 .collect(Collectors.toSet());
-        progress.lanes().keySet().removeIf(lane -> numbers.contains(lane.number()));
+        progress.removeLanes(lane -> numbers.contains(lane.number()));
         guards.keySet().removeAll(numbers);
         discardIf(each -> each.terms.candidate().equals(candidate));
     }

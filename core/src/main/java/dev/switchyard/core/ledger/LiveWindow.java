@@ -1,5 +1,7 @@
 package dev.switchyard.core.ledger;
 
+import java.util.function.ObjLongConsumer;
+import dev.switchyard.core.rows.RowCheck;
 import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.table.RowSpace;
@@ -74,6 +76,16 @@ final class LiveWindow {
     /** Whether it has shown an amendment after that tick. */
     boolean isPast(long tickS) {
         return !amendedAtS.isEmpty() && amendedAtS.get(amendedAtS.size() - 1) > tickS;
+    }
+
+    /** Forgets a version's waiting amendments after a tick. */
+    void dropAmendments(String version, long afterS) {
+        for (List<Amendment> ofTick : waiting.tailMap(afterS, false).values()) {
+            List<Amendment> own = ofTick.stream().filter(each -> each.version.equals(version)).toList();
+            own.forEach(each -> each.rows.discard());
+            ofTick.removeAll(own);
+        }
+        waiting.values().removeIf(List::isEmpty);
     }
 
     /** Shows the amendments through a tick, each tick as one new version. Returns whether there were any. */
@@ -162,22 +174,29 @@ final class LiveWindow {
         });
     }
 
-    static LiveWindow read(Decoder in, RowSpace space) {
+/** @param malformed hears the version and tick of each amendment that release 0.2 stored unread, and that is left out */
+    static LiveWindow read(Decoder in, RowSpace space, ObjLongConsumer<String> malformed) {
         WindowHeader header = WindowHeader.read(in);
         LiveWindow live = new LiveWindow(header.window(), space);
         live.position = header.position();
         live.amendedAtS.addAll(header.amendedAtS());
         header.builds().forEach((version, ids) -> ids.forEach(id -> live.credit(version, id)));
         live.table.read(in);
-        in.getList(each -> new Amendment(
-                        each.getVarint(),
-                        each.getString(),
-                        each.getString(),
-                        space.table().read(each),
-                        space.hasRowsInline()
-                                ? BucketSet.NONE
-                                : BucketSet.fromBytes(each.getBytes().copy())))
-                .forEach(live::await);
-        return live;
-    }
+for (int left = in.getInt(); left > 0; left--) {
+long tickS = in.getVarint();
+String version = in.getString();
+String build = in.getString();
+if (!space.hasRowsInline()) {
+ live.await(new Amendment(tickS, version, build, space.table().read(in), BucketSet.fromBytes(in.getBytes().copy())));
+ continue;
+}
+Bytes rows = in.getBytes();
+if (RowCheck.applies(rows)) {
+ live.amend(tickS, version, build, Share.all(rows));
+} else {
+ malformed.accept(version, tickS);
+}
+}
+return live;
+}
 }

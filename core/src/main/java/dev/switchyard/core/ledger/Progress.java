@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import java.util.function.Predicate;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.table.RowSpace;
@@ -65,6 +66,10 @@ final class Progress {
 
     LaneCursors addLane(Lane lane, long afterS) {
         return lanes.computeIfAbsent(lane, added -> new LaneCursors(settings, afterS, routing.bornS(settings)));
+    }
+
+    void removeLanes(Predicate<Lane> ended) {
+        List.copyOf(lanes.keySet()).stream().filter(ended).forEach(lane -> Objects.requireNonNull(lanes.remove(lane)).discard());
     }
 
     void tick(long tickS, Shadows shadows) {
@@ -157,8 +162,13 @@ final class Progress {
     }
 
     boolean isFinal(Window window) {
-        return committedS(window) >= settings.closesAtS(window);
-    }
+        return committedS(window) >= settings.closesAtS(window) && (!hasOwnerSetBack(window) || isSealed(window));
+}
+
+/** The window may then have sealed already, and must not pass for an empty one. */
+private boolean hasOwnerSetBack(Window window) {
+ return routing.at(window.startS()).owners().keySet().stream().anyMatch(owner -> cursors(Lane.owner(owner)).isSetBack());
+}
 
     /** Once true it stays so. */
     boolean isSealed(Window window) {

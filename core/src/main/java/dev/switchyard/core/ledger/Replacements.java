@@ -94,7 +94,7 @@ final class Replacements {
 
     private void dropRows(Replacement replacement) {
         replacement.discard();
-        progress.lanes().remove(replacement.replayLane());
+        progress.removeLanes(replacement.replayLane()::equals);
     }
 
     void tick(long tickS) {

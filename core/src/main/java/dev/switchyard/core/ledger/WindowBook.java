@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.ShardReport.Mark;
@@ -72,6 +73,20 @@ final class WindowBook {
             target.amend(commit.toS(), commit.lane().version(), commit.build(), rows);
         }
     }
+
+/** Takes the amendment of a commit that is made again, unless readers have seen the first one. */
+void addAgain(Window window, Commit commit, Share rows) {
+ LiveWindow held = live.get(window);
+ if (held != null && commit.fromS() >= settings.closesAtS(window) && !held.isPast(commit.fromS())) {
+  add(window, commit, rows);
+ }
+}
+
+/** Has all of a version's amendments from a tick on made again. */
+void redoFrom(String version, long tickS) {
+ progress.cursors(Lane.owner(version)).redoAfter(tickS - 1, progress.shard());
+ live.values().forEach(each -> each.dropAmendments(version, tickS - 1));
+}
 
     private LiveWindow open(Window window) {
         return live.computeIfAbsent(window, absent -> new LiveWindow(window, space));
@@ -310,7 +325,9 @@ final class WindowBook {
         }
     }
 
-    void read(Supplier<Bytes> frames) {
+    /** Returns, by version, the first tick with a malformed amendment. */
+    Map<String, Long> read(Supplier<Bytes> frames) {
+Map<String, Long> malformedAtS = new TreeMap<>();
         Decoder in = new Decoder(frames.get());
         position = in.getVarint();
         int windows = in.getInt();
@@ -319,8 +336,9 @@ final class WindowBook {
             traffic.put(in.getVarint(), in.getJson(long[].class));
         }
         for (int i = 0; i < windows; i++) {
-            LiveWindow each = LiveWindow.read(new Decoder(frames.get()), space);
+            LiveWindow each = LiveWindow.read(new Decoder(frames.get()), space, (version, tickS) -> malformedAtS.merge(version, tickS, Math::min));
             live.put(each.window, each);
         }
+return malformedAtS;
     }
 }
