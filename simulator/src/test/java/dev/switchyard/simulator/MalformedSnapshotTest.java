@@ -7,10 +7,10 @@ import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.timeline.Advance;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Amount;
-import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
@@ -31,13 +31,16 @@ class MalformedSnapshotTest {
     private static final Path SNAPSHOT = Path.of("src/test/resources/snapshot-0.2-malformed.txt");
     /** The last of its hour: rows for a window that is open were read at once, and stopped the node. */
     private static final Window MINUTE = new Window(60, 1_799_999_940);
+
     private static final long START_S = MINUTE.startS();
     private static final Settings SETTINGS = Settings.of(List.of(60L, 3600L), 900, 300, 2, 3);
 
     @Test
     void aReplicaThatLoadsItAndOneThatReplaysItsLogAskForTheSameCommitsAndEndExact() throws IOException {
         LedgerState loaded = empty();
-        loaded.read(Files.readAllLines(SNAPSHOT).stream().map(line -> Bytes.of(Base64.getDecoder().decode(line))).iterator()::next);
+        loaded.read(Files.readAllLines(SNAPSHOT).stream()
+                .map(line -> Bytes.of(Base64.getDecoder().decode(line)))
+                .iterator()::next);
         LedgerState replayed = empty();
         oldLog().forEach(replayed::apply);
 
@@ -47,14 +50,21 @@ class MalformedSnapshotTest {
                 assertThat(replica.reads().cursors(partition).settledS()).isEqualTo(START_S + 62);
                 List<Commit> again = List.of(
                         commit(partition, START_S + 62, START_S + 63, rows(START_S, 10, 0)),
-                        commit(partition, START_S + 63, START_S + 64, rows(START_S, 100, 0), rows(START_S + 60, 1000, 0)));
+                        commit(
+                                partition,
+                                START_S + 63,
+                                START_S + 64,
+                                rows(START_S, 100, 0),
+                                rows(START_S + 60, 1000, 0)));
                 replica.apply(entry(null, again.stream().map(Commit::asChecked).toList()));
             }
             assertThat(total(replica, MINUTE)).isEqualTo("version 3: 333");
 
             replica.apply(entry(new Advance(START_S + 65, 1, List.of(), new long[] {START_S + 3662}), List.of()));
             for (int partition = 0; partition < 3; partition++) {
-                replica.apply(entry(null, List.of(commit(partition, START_S + 64, START_S + 3662).asChecked())));
+                replica.apply(entry(
+                        null,
+                        List.of(commit(partition, START_S + 64, START_S + 3662).asChecked())));
             }
             assertThat(total(replica, new Window(60, START_S + 60))).isEqualTo("version 1: 3000");
             assertThat(total(replica, Window.containing(3600, START_S))).isEqualTo("version 3: 333");
@@ -75,7 +85,8 @@ class MalformedSnapshotTest {
 
     private static String total(LedgerState replica, Window window) {
         var read = replica.reads().window(window, null);
-        return "version " + read.header().version() + ": " + Row.merged(read.blocks()).get(0).sum();
+        return "version " + read.header().version() + ": "
+                + Row.merged(read.blocks()).get(0).sum();
     }
 
     /** Partition 0's amendment at second 63 is cut short, and waits because partition 2 is behind. */
@@ -90,7 +101,8 @@ class MalformedSnapshotTest {
         }
         for (int partition = 0; partition < 2; partition++) {
             commits.add(commit(partition, START_S + 62, START_S + 63, rows(START_S, 10, 1 - partition)));
-            commits.add(commit(partition, START_S + 63, START_S + 64, rows(START_S, 100, 0), rows(START_S + 60, 1000, 0)));
+            commits.add(
+                    commit(partition, START_S + 63, START_S + 64, rows(START_S, 100, 0), rows(START_S + 60, 1000, 0)));
         }
         return List.of(entry(timeline.after(0, 0), commits));
     }

@@ -127,13 +127,19 @@ public final class ExportCommand implements Subcommand {
         List<Span> spans = span == null
                 ? chosen.tiles(ClusterFacts.of(reads.api()).settings().windowsS())
                 : List.of(span);
+        // The first wait lets the windows' states be read, and the second covers what came meanwhile.
+        awaitBackfills(reads);
         reads.await(spans, allowUnsealed, wait);
-        if (!AdjustmentPages.awaitBackfills(reads.api(), wait)) {
-            throw Failure.refused("nothing was exported. Some " + AdjustmentPages.BACKLOG + "; if none is, use --wait");
-        }
+        awaitBackfills(reads);
         return span == null
                 ? new PeriodExport(reads.api(), spans, tenant, chosenFormat())
                 : new WindowExport(reads, span, tenant, chosenFormat());
+    }
+
+    private void awaitBackfills(Reads reads) {
+        if (!AdjustmentPages.awaitBackfills(reads.api(), wait)) {
+            throw Failure.refused("nothing was exported. Some " + AdjustmentPages.BACKLOG + "; if none is, use --wait");
+        }
     }
 
     private ExportFormat chosenFormat() {

@@ -39,39 +39,40 @@ final class LaneCursors {
     }
 
     boolean isNext(Commit chunk) {
-if (chunk.partition() >= cursorsS.length || (!chunk.checked() && chunk.toS() > redo.afterS())) {
- return false;
-}
-long cursorS = cursorsS[chunk.partition()];
-// A redo's cursor is the second before a tick, which a jump may have passed over.
-return chunk.fromS() == cursorS || (cursorS == redo.afterS() && chunk.fromS() < cursorS && chunk.toS() > cursorS);
-}
+        if (chunk.partition() >= cursorsS.length || (!chunk.checked() && chunk.toS() > redo.afterS())) {
+            return false;
+        }
+        long cursorS = cursorsS[chunk.partition()];
+        // A redo's cursor is the second before a tick, which a jump may have passed over.
+        return chunk.fromS() == cursorS
+                || (cursorS == redo.afterS() && chunk.fromS() < cursorS && chunk.toS() > cursorS);
+    }
 
-/** Asks for a shard's commits after a tick again. Those that an earlier release logged no longer count. */
-void redoAfter(long tickS, int shard) {
- redo = redo.from(tickS, cursorsS);
- for (int partition = shard; partition < cursorsS.length; partition += shards) {
-  cursorsS[partition] = Math.min(cursorsS[partition], tickS);
-  unstage(partition);
- }
- lowestS = -1;
-}
+    /** Asks for a shard's commits after a tick again. Those that an earlier release logged no longer count. */
+    void redoAfter(long tickS, int shard) {
+        redo = redo.from(tickS, cursorsS);
+        for (int partition = shard; partition < cursorsS.length; partition += shards) {
+            cursorsS[partition] = Math.min(cursorsS[partition], tickS);
+            unstage(partition);
+        }
+        lowestS = -1;
+    }
 
-/** Whether the commit has been taken once before. */
-boolean isRedone(Commit commit) {
- return commit.toS() <= redo.takenS(commit.partition());
-}
+    /** Whether the commit has been taken once before. */
+    boolean isRedone(Commit commit) {
+        return commit.toS() <= redo.takenS(commit.partition());
+    }
 
-/** Whether a redo keeps it behind where windows have seen it. */
-boolean isSetBack() {
- return lowestS() < Math.min(capS, redo.lowestS());
-}
+    /** Whether a redo keeps it behind where windows have seen it. */
+    boolean isSetBack() {
+        return lowestS() < Math.min(capS, redo.lowestS());
+    }
 
-/** For a lane that is removed. */
-void discard() {
- staged.values().forEach(StagedCommit::discard);
- staged.clear();
-}
+    /** For a lane that is removed. */
+    void discard() {
+        staged.values().forEach(StagedCommit::discard);
+        staged.clear();
+    }
 
     /** Takes a chunk of the next commit. If that makes it whole, returns its earlier chunks, which last until {@link #unstage}. */
     @Nullable
@@ -195,7 +196,7 @@ void discard() {
         out.putVarint(busyUntilS);
         Arrays.stream(cursorsS).forEach(out::putVarint);
         out.putList(staged.values(), commit -> commit.write(out));
-redo.write(out);
+        redo.write(out);
     }
 
     static LaneCursors read(Decoder in, Settings settings, int logs, RowSpace space) {
@@ -204,7 +205,7 @@ redo.write(out);
         Arrays.setAll(lane.cursorsS, partition -> in.getVarint());
         in.getList(each -> StagedCommit.read(each, space))
                 .forEach(commit -> lane.staged.put(commit.partition(), commit));
-lane.redo = space.hasRowsInline() ? Redo.NONE : Redo.read(in);
+        lane.redo = space.hasRowsInline() ? Redo.NONE : Redo.read(in);
         return lane;
     }
 }

@@ -1,10 +1,10 @@
 package dev.switchyard.core.ledger;
 
-import dev.switchyard.core.rows.RowCheck;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.RowCheck;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
@@ -161,10 +161,10 @@ public final class LedgerState {
     private boolean check(Commit chunk, List<Checked> shares) {
         if (!chunk.applies()) {
             refuse(chunk, "its rows are malformed");
-if (hasOnlyAmendmentsMalformed(chunk)) {
- // Another replica may have it in its snapshot, and all must need the same commits.
- book.redoFrom(chunk.lane().version(), chunk.toS());
-}
+            if (hasOnlyAmendmentsMalformed(chunk)) {
+                // Another replica may have it in its snapshot, and all must need the same commits.
+                book.redoFrom(chunk.lane().version(), chunk.toS());
+            }
             return false;
         }
         for (Commit.Block block : chunk.blocks()) {
@@ -176,9 +176,14 @@ if (hasOnlyAmendmentsMalformed(chunk)) {
         return true;
     }
 
-private boolean hasOnlyAmendmentsMalformed(Commit chunk) {
- return !chunk.lane().shadow() && chunk.blocks().stream().allMatch(block -> RowCheck.applies(block.rows()) || chunk.fromS() >= settings.closesAtS(Window.containing(settings.largestS(), block.windowStartS())));
-}
+    private boolean hasOnlyAmendmentsMalformed(Commit chunk) {
+        return !chunk.lane().shadow()
+                && chunk.blocks().stream()
+                        .allMatch(block -> RowCheck.applies(block.rows())
+                                || chunk.fromS()
+                                        >= settings.closesAtS(
+                                                Window.containing(settings.largestS(), block.windowStartS())));
+    }
 
     /** The lane's cursor stays, so its worker makes the commit again. */
     private void refuse(Commit commit, String cause) {
@@ -224,10 +229,10 @@ private boolean hasOnlyAmendmentsMalformed(Commit chunk) {
     }
 
     private void add(Commit commit, Checked share) {
-if (progress.cursors(commit.lane()).isRedone(commit)) {
- book.addAgain(share.window, commit, share.rows);
- return;
-}
+        if (progress.cursors(commit.lane()).isRedone(commit)) {
+            book.addAgain(share.window, commit, share.rows);
+            return;
+        }
         if (!commit.lane().shadow()) {
             book.add(share.window, commit, share.rows);
         }
@@ -323,10 +328,11 @@ if (progress.cursors(commit.lane()).isRedone(commit)) {
         if (!space.hasRowsInline()) { // Releases up to 0.2 had neither.
             guarding.read(in);
         }
-book.read(frames).forEach((version, tickS) -> {
- alarm.accept("found a malformed amendment of " + version + " at " + Instant.ofEpochSecond(tickS) + " in its snapshot, and has the amendments from then on made again");
- book.redoFrom(version, tickS);
-});
+        book.read(frames).forEach((version, tickS) -> {
+            alarm.accept("found a malformed amendment of " + version + " at " + Instant.ofEpochSecond(tickS)
+                    + " in its snapshot, and has the amendments from then on made again");
+            book.redoFrom(version, tickS);
+        });
         space.discardUntaken();
     }
 

@@ -1,12 +1,11 @@
 package dev.switchyard.core.ledger;
 
-import java.util.function.ObjLongConsumer;
-import dev.switchyard.core.rows.RowCheck;
 import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.ledger.table.SpillTable;
+import dev.switchyard.core.rows.RowCheck;
 import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /** A window that has rows and is not sealed. Amendments wait here unseen until every owner has committed their tick. */
@@ -81,7 +81,8 @@ final class LiveWindow {
     /** Forgets a version's waiting amendments after a tick. */
     void dropAmendments(String version, long afterS) {
         for (List<Amendment> ofTick : waiting.tailMap(afterS, false).values()) {
-            List<Amendment> own = ofTick.stream().filter(each -> each.version.equals(version)).toList();
+            List<Amendment> own =
+                    ofTick.stream().filter(each -> each.version.equals(version)).toList();
             own.forEach(each -> each.rows.discard());
             ofTick.removeAll(own);
         }
@@ -174,7 +175,7 @@ final class LiveWindow {
         });
     }
 
-/** @param malformed hears the version and tick of each amendment that release 0.2 stored unread, and that is left out */
+    /** @param malformed hears the version and tick of each amendment that release 0.2 stored unread, and that is left out */
     static LiveWindow read(Decoder in, RowSpace space, ObjLongConsumer<String> malformed) {
         WindowHeader header = WindowHeader.read(in);
         LiveWindow live = new LiveWindow(header.window(), space);
@@ -182,21 +183,26 @@ final class LiveWindow {
         live.amendedAtS.addAll(header.amendedAtS());
         header.builds().forEach((version, ids) -> ids.forEach(id -> live.credit(version, id)));
         live.table.read(in);
-for (int left = in.getInt(); left > 0; left--) {
-long tickS = in.getVarint();
-String version = in.getString();
-String build = in.getString();
-if (!space.hasRowsInline()) {
- live.await(new Amendment(tickS, version, build, space.table().read(in), BucketSet.fromBytes(in.getBytes().copy())));
- continue;
-}
-Bytes rows = in.getBytes();
-if (RowCheck.applies(rows)) {
- live.amend(tickS, version, build, Share.all(rows));
-} else {
- malformed.accept(version, tickS);
-}
-}
-return live;
-}
+        for (int left = in.getInt(); left > 0; left--) {
+            long tickS = in.getVarint();
+            String version = in.getString();
+            String build = in.getString();
+            if (!space.hasRowsInline()) {
+                live.await(new Amendment(
+                        tickS,
+                        version,
+                        build,
+                        space.table().read(in),
+                        BucketSet.fromBytes(in.getBytes().copy())));
+                continue;
+            }
+            Bytes rows = in.getBytes();
+            if (RowCheck.applies(rows)) {
+                live.amend(tickS, version, build, Share.all(rows));
+            } else {
+                malformed.accept(version, tickS);
+            }
+        }
+        return live;
+    }
 }

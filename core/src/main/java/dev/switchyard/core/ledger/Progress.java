@@ -1,6 +1,5 @@
 package dev.switchyard.core.ledger;
 
-import java.util.function.Predicate;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.table.RowSpace;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** The ledger's copy of log time and routing, and how far every lane has committed: all that decides a window's state. */
@@ -69,7 +69,9 @@ final class Progress {
     }
 
     void removeLanes(Predicate<Lane> ended) {
-        List.copyOf(lanes.keySet()).stream().filter(ended).forEach(lane -> Objects.requireNonNull(lanes.remove(lane)).discard());
+        List.copyOf(lanes.keySet()).stream()
+                .filter(ended)
+                .forEach(lane -> Objects.requireNonNull(lanes.remove(lane)).discard());
     }
 
     void tick(long tickS, Shadows shadows) {
@@ -163,12 +165,13 @@ final class Progress {
 
     boolean isFinal(Window window) {
         return committedS(window) >= settings.closesAtS(window) && (!hasOwnerSetBack(window) || isSealed(window));
-}
+    }
 
-/** The window may then have sealed already, and must not pass for an empty one. */
-private boolean hasOwnerSetBack(Window window) {
- return routing.at(window.startS()).owners().keySet().stream().anyMatch(owner -> cursors(Lane.owner(owner)).isSetBack());
-}
+    /** The window may then have sealed already, and must not pass for an empty one. */
+    private boolean hasOwnerSetBack(Window window) {
+        return routing.at(window.startS()).owners().keySet().stream()
+                .anyMatch(owner -> cursors(Lane.owner(owner)).isSetBack());
+    }
 
     /** Once true it stays so. */
     boolean isSealed(Window window) {

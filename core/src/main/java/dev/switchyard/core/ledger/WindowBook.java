@@ -1,6 +1,5 @@
 package dev.switchyard.core.ledger;
 
-import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.ShardReport.Mark;
@@ -20,6 +19,7 @@ import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -74,19 +74,19 @@ final class WindowBook {
         }
     }
 
-/** Takes the amendment of a commit that is made again, unless readers have seen the first one. */
-void addAgain(Window window, Commit commit, Share rows) {
- LiveWindow held = live.get(window);
- if (held != null && commit.fromS() >= settings.closesAtS(window) && !held.isPast(commit.fromS())) {
-  add(window, commit, rows);
- }
-}
+    /** Takes the amendment of a commit that is made again, unless readers have seen the first one. */
+    void addAgain(Window window, Commit commit, Share rows) {
+        LiveWindow held = live.get(window);
+        if (held != null && commit.fromS() >= settings.closesAtS(window) && !held.isPast(commit.fromS())) {
+            add(window, commit, rows);
+        }
+    }
 
-/** Has all of a version's amendments from a tick on made again. */
-void redoFrom(String version, long tickS) {
- progress.cursors(Lane.owner(version)).redoAfter(tickS - 1, progress.shard());
- live.values().forEach(each -> each.dropAmendments(version, tickS - 1));
-}
+    /** Has all of a version's amendments from a tick on made again. */
+    void redoFrom(String version, long tickS) {
+        progress.cursors(Lane.owner(version)).redoAfter(tickS - 1, progress.shard());
+        live.values().forEach(each -> each.dropAmendments(version, tickS - 1));
+    }
 
     private LiveWindow open(Window window) {
         return live.computeIfAbsent(window, absent -> new LiveWindow(window, space));
@@ -327,7 +327,7 @@ void redoFrom(String version, long tickS) {
 
     /** Returns, by version, the first tick with a malformed amendment. */
     Map<String, Long> read(Supplier<Bytes> frames) {
-Map<String, Long> malformedAtS = new TreeMap<>();
+        Map<String, Long> malformedAtS = new TreeMap<>();
         Decoder in = new Decoder(frames.get());
         position = in.getVarint();
         int windows = in.getInt();
@@ -336,9 +336,12 @@ Map<String, Long> malformedAtS = new TreeMap<>();
             traffic.put(in.getVarint(), in.getJson(long[].class));
         }
         for (int i = 0; i < windows; i++) {
-            LiveWindow each = LiveWindow.read(new Decoder(frames.get()), space, (version, tickS) -> malformedAtS.merge(version, tickS, Math::min));
+            LiveWindow each = LiveWindow.read(
+                    new Decoder(frames.get()),
+                    space,
+                    (version, tickS) -> malformedAtS.merge(version, tickS, Math::min));
             live.put(each.window, each);
         }
-return malformedAtS;
+        return malformedAtS;
     }
 }

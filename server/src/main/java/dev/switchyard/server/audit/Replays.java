@@ -6,6 +6,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.BackfillBacklog;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.Replay;
 import dev.switchyard.transport.Futures;
@@ -25,13 +26,10 @@ import java.util.stream.Stream;
 final class Replays {
     private static final int RECOMPUTE = 50;
     private static final int PREPARE = 85;
-    private static final int RECORDED = 86;
     private static final int FORMAT = 2;
     private static final int PARTITIONS_AT_ONCE = 8;
     private static final Duration PATIENCE = Duration.ofMinutes(20);
     private static final Duration BACKFILL_PATIENCE = Duration.ofSeconds(30);
-
-    private static final Duration BACKLOG_PATIENCE = Duration.ofSeconds(2);
 
     private record Preparation(int partition, long fromS) {}
 
@@ -47,7 +45,7 @@ final class Replays {
     static void serve(RpcRegistry peerPort, Partitions partitions) {
         peerPort.register(RECOMPUTE, body -> recompute(decode(body, Replay.class), partitions));
         peerPort.register(PREPARE, body -> prepare(decode(body, Preparation.class), partitions));
-        peerPort.register(RECORDED, body -> recorded(decode(body, Integer.class), partitions));
+        peerPort.register(BackfillBacklog.METHOD, body -> recorded(new Decoder(body).getInt(), partitions));
     }
 
     private static <T> T decode(Bytes body, Class<T> type) {
@@ -85,7 +83,7 @@ final class Replays {
         requireLeading(partitions, partition);
         return partitions
                 .whenRecorded(partition)
-                .orTimeout(BACKLOG_PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .orTimeout(BackfillBacklog.PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .handle((recorded, timeout) ->
                         new Encoder().putBoolean(timeout == null).bytes());
     }
@@ -99,12 +97,6 @@ final class Replays {
     /** Waits for the backfills so far to be recorded. Fails unless the log holds every event from that time on. */
     CompletableFuture<Bytes> prepare(int partition, long fromS) {
         return call(partition, PREPARE, BACKFILL_PATIENCE.multipliedBy(3), new Preparation(partition, fromS));
-    }
-
-    /** Whether the ledger has every backfill that is in the log now, or gets it in a moment. */
-    CompletableFuture<Boolean> hasRecorded(int partition) {
-        return caller.call(GroupId.partition(partition), RECORDED, BACKLOG_PATIENCE.multipliedBy(3), request(partition))
-                .thenApply(reply -> new Decoder(reply).getBoolean());
     }
 
     private static Bytes request(Object order) {

@@ -23,6 +23,9 @@ public interface LedgerClient {
     /** One tenant's adjustments of {@code count} consecutive windows, in order. Empty if they are too many for one reply. */
     CompletableFuture<Optional<List<AdjustmentBlock>>> adjustmentsOf(String tenant, Window first, int count);
 
+    /** Whether the adjustments hold all that was backfilled for the tenant before this call. It waits a little for that. */
+    CompletableFuture<Boolean> hasBackfillsOf(String tenant);
+
     /** The epoch that fixed the window's owners; empty if it has not opened. */
     CompletableFuture<Optional<Epoch>> owners(Window window);
 

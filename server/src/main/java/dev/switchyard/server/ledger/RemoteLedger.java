@@ -126,6 +126,15 @@ public final class RemoteLedger implements LedgerClient {
         return new RemoteAdjustments(calls);
     }
 
+    @Override
+    public CompletableFuture<Boolean> hasBackfillsOf(String tenant) {
+        return backlog().logsBehind(tenant).thenApply(behind -> behind == 0);
+    }
+
+    public BackfillBacklog backlog() {
+        return new BackfillBacklog(calls.caller(), adjustments(), settings);
+    }
+
     RemoteBackups backups() {
         return new RemoteBackups(new LedgerCalls(calls.caller(), readers.bulk()), settings);
     }

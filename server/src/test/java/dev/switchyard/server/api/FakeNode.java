@@ -60,6 +60,7 @@ final class FakeNode implements AutoCloseable {
                         ? new Grant((String) call[0], Grant.Role.OPERATE, null)
                         : null);
         answer("adjustmentsOf", Optional.of(List.of()));
+        answer("hasBackfillsOf", true);
         judgeAs(false, Verdict.ACCEPTED);
         HttpApi.Services services = new HttpApi.Services(
                 SETTINGS,

@@ -8,6 +8,7 @@ import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.http.HttpLimits;
@@ -62,6 +63,24 @@ class PeriodUsageTest {
         assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(31 * 86_400);
         assertThat(reply.at("/totals/0/count").asLong()).isEqualTo(2 * (30 + 743 + 30));
         assertThat(reply.at("/adjusted_totals/0/sum").asLong()).isEqualTo(31 * 86_400 + 3 * 1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"period=2026-12", "window=1h&from=2027-01-01T00:00:00Z&to=2027-01-02T00:00:00Z"})
+    void aSealedSpanIsRefusedWhileAcceptedBackfillsAreNotAdjustments(String span) throws IOException {
+        node.answer("hasBackfillsOf", false);
+
+        assertThat(client.get(USAGE + span).json().get("detail").asText()).contains("not adjustments yet");
+        assertThat(client.get(JANUARY + "&so_far=true").json().get("status").asText())
+                .isEqualTo("partial");
+
+        node.answers.put("timeline", call -> Timeline.EMPTY.withTick(1));
+        assertThat(client.get(USAGE + span).json().get("status").asInt())
+                .as("through a node whose log time is old")
+                .isEqualTo(503);
+
+        node.answer("hasBackfillsOf", true);
+        assertThat(client.get(USAGE + span).json().get("sealed").asBoolean()).isTrue();
     }
 
     @Test

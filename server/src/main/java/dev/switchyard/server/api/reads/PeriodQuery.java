@@ -83,6 +83,7 @@ record PeriodQuery(Asked asked, List<WindowRun> runs, UsageTotals totals) implem
                 ? from
                 : Instant.ofEpochSecond(runs.get(runs.size() - 1).toS());
         boolean whole = through.equals(to);
+        totals.requireBackfillsIf(whole && overall.sealed());
         Head head = new Head(
                 whole ? overall.status() : "partial", whole && overall.sealed(), from, to, through, asOf(windows));
         return json.parts(json.object(head, totals.fields(json, totals.finish(sorted))));

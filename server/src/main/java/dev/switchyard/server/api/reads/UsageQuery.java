@@ -27,6 +27,7 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
     @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
         UsageTotals.Overall overall = UsageTotals.Overall.of(windows, incompleteWanted);
+        totals.requireBackfillsIf(overall.sealed());
         JsonParts json = new JsonParts();
         PageCursor groups = totals.finish(sorted);
         Source<JsonParts.Step> fields = json.array(

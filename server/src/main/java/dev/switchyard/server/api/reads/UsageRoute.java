@@ -20,7 +20,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -63,8 +62,8 @@ public final class UsageRoute {
             return answer(
                     request,
                     List.of(span),
-                    adjusted -> new UsageQuery(
-                            span, Selection.of(tenant), incomplete, new UsageTotals((int) span.count(), adjusted)));
+                    (int) span.count(),
+                    totals -> new UsageQuery(span, Selection.of(tenant), incomplete, totals));
         }
         long closedS = Window.containing(sizeS, logTimeS.getAsLong() - settings.graceS())
                 .startS();
@@ -77,20 +76,45 @@ public final class UsageRoute {
     /** Each try that meets a pending window is followed by one with smaller windows in its place, or none. */
     private CompletableFuture<Response> period(Request request, PeriodQuery.Asked asked, long throughS) {
         List<WindowRun> runs = WindowRun.tiles(asked.fromS(), throughS, settings.windowsS());
-        return answer(request, runs, adjusted -> new PeriodQuery(asked, runs, new UsageTotals(0, adjusted)))
+        return answer(request, runs, 0, totals -> new PeriodQuery(asked, runs, totals))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof PeriodQuery.StillPending pending
                         ? period(request, asked, pending.endS - settings.smallestS())
                         : CompletableFuture.failedFuture(failure));
     }
 
+    /** @param group the sorter's group for the totals */
     private CompletableFuture<Response> answer(
-            Request request, List<WindowRun> runs, Function<Map<Window, AdjustedRows>, RowReads.Query> query) {
+            Request request, List<WindowRun> runs, int group, Function<UsageTotals, RowReads.Query> query) {
         long count = runs.stream().mapToLong(WindowRun::count).sum();
         if (count > MAX_WINDOWS) {
             throw Problem.badRequest("that is " + count + " windows, and one call reads at most " + MAX_WINDOWS);
         }
-        return adjustments(Objects.requireNonNull(request.visibleTenant()), runs)
-                .thenCompose(found -> reads.answer(request, () -> query.apply(AdjustedRows.byWindow(found))));
+        String tenant = Objects.requireNonNull(request.visibleTenant());
+        Function<Boolean, CompletableFuture<Response>> read =
+                awaits -> (awaits ? awaitBackfills(tenant) : CompletableFuture.completedFuture(true))
+                        .thenCompose(recorded -> adjustments(tenant, runs))
+                        .thenCompose(found -> reads.answer(
+                                request,
+                                () -> query.apply(new UsageTotals(group, AdjustedRows.byWindow(found), awaits))));
+        // This node's log time only saves a second read: it may be behind the ledger's.
+        boolean seemsSealed =
+                !runs.isEmpty() && runs.get(runs.size() - 1).toS() + settings.latenessS() < logTimeS.getAsLong();
+        return read.apply(seemsSealed)
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UsageTotals.BackfillsUnchecked
+                        ? read.apply(true)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Boolean> awaitBackfills(String tenant) {
+        return ledger.hasBackfillsOf(tenant).thenApply(recorded -> {
+            if (!recorded) {
+                throw new Problem(
+                        503,
+                        "some backfilled events, which may be this tenant's, are not adjustments yet;"
+                                + " ask again, and see in status whether a job is stuck on one");
+            }
+            return recorded;
+        });
     }
 
     private CompletableFuture<List<AdjustmentBlock>> adjustments(String tenant, List<WindowRun> runs) {

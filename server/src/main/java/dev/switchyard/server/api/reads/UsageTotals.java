@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** One tenant's sum over many windows, in one group of a sorter, and its adjusted sum in the next. */
-record UsageTotals(int group, Map<Window, AdjustedRows> adjusted) {
+record UsageTotals(int group, Map<Window, AdjustedRows> adjusted, boolean backfillsAwaited) {
     static final String PENDING = "pending";
 
     record Overall(String status, boolean sealed) {
@@ -27,6 +27,22 @@ record UsageTotals(int group, Map<Window, AdjustedRows> adjusted) {
             boolean complete =
                     windows.stream().noneMatch(window -> window.rows().origin() == Origin.INCOMPLETE);
             return new Overall(!allFinal ? PENDING : complete ? "final" : "incomplete", allSealed && complete);
+        }
+    }
+
+    /** A reply would have said that it is sealed, though backfills may be missing from it. */
+    static final class BackfillsUnchecked extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        BackfillsUnchecked() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** People invoice from a sealed reply. */
+    void requireBackfillsIf(boolean sealed) {
+        if (sealed && !backfillsAwaited) {
+            throw new BackfillsUnchecked();
         }
     }
 

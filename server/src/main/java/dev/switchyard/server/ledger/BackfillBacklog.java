@@ -1,0 +1,63 @@
+package dev.switchyard.server.ledger;
+
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.transport.GroupCaller;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Asks logs' leaders whether every event that was answered {@code adjusted} is in the adjustments, as an invoice needs. */
+public final class BackfillBacklog {
+    /** A log's number, answered by whether the ledger has all its backfills. */
+    public static final int METHOD = 86;
+
+    /** How long a log's leader waits for that. */
+    public static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private final GroupCaller caller;
+    private final RemoteAdjustments adjustments;
+    private final Settings settings;
+
+    BackfillBacklog(GroupCaller caller, RemoteAdjustments adjustments, Settings settings) {
+        this.caller = caller;
+        this.adjustments = adjustments;
+        this.settings = settings;
+    }
+
+    public CompletableFuture<Integer> logsBehind() {
+        return adjustments
+                .cut()
+                .thenCompose(cut -> behind(IntStream.range(0, cut.cursors().size())));
+    }
+
+    /** Of those that can hold the tenant's events. */
+    CompletableFuture<Integer> logsBehind(String tenant) {
+        return adjustments
+                .cut()
+                .thenCompose(cut -> behind(
+                        logsOf(tenant, settings.partitioner(), cut.cursors().size())));
+    }
+
+    /** A backfill stays in the log that took it, so the logs from before each split count too. */
+    static IntStream logsOf(String tenant, Partitioner founded, int logs) {
+        int bucket = Partitioner.bucket(tenant);
+        return IntStream.iterate(founded.logs(), count -> count <= logs, count -> 2 * count)
+                .flatMap(count -> IntStream.range(0, founded.spread())
+                        .map(way -> founded.withLogs(count).log(bucket, way * founded.stride())))
+                .distinct();
+    }
+
+    private CompletableFuture<Integer> behind(IntStream logs) {
+        return logs.mapToObj(log -> caller.call(
+                                GroupId.partition(log),
+                                METHOD,
+                                PATIENCE.multipliedBy(3),
+                                new Encoder().putVarint(log).bytes())
+                        .thenApply(reply -> new Decoder(reply).getBoolean() ? 0 : 1))
+                .reduce(CompletableFuture.completedFuture(0), (some, more) -> some.thenCombine(more, Integer::sum));
+    }
+}
