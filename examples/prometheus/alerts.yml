@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: "Some replica is down or behind, so one more failure could stop ingest."
           action: "Restart no node until switchyard status says that all have caught up."
+      - alert: SwitchyardNoRoomForReplicas
+        expr: max by (job) (switchyard_groups_waiting_for_room) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas of a dead or draining node fit on no other node."
+          action: "Add a node, free disk or shorten the log's retention. switchyard status gives the size."
       - alert: SwitchyardOverloaded
         expr: sum by (job) (rate(switchyard_unjudged_batches_total{outcome="overloaded"}[5m])) > 0 or sum by (job) (rate(switchyard_http_requests_total{route="/v1/events", status="429"}[5m])) > 0
         for: 5m

@@ -68,7 +68,7 @@ final class LocalReplicas {
                 copy.get().config().revision(),
                 statuses,
                 reports,
-                now.diskLow(),
+                now.disk(),
                 now.memory(),
                 now.remembered(),
                 now.strain(),

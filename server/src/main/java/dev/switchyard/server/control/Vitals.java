@@ -3,14 +3,33 @@ package dev.switchyard.server.control;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a node's {@link Heartbeat} says of its machine. */
 public record Vitals(
-        boolean diskLow,
+        Heartbeat.Disk disk,
         Heartbeat.Memory memory,
         Heartbeat.Remembered remembered,
         Heartbeat.Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
-        @Nullable Instant certificateExpires) {}
+        @Nullable Instant certificateExpires) {
+    public Vitals(
+            boolean diskLow,
+            Heartbeat.Memory memory,
+            Heartbeat.Remembered remembered,
+            Heartbeat.Strain strain,
+            boolean warmingUp,
+            List<String> limitsReached,
+            @Nullable Instant certificateExpires) {
+        this(
+                new Heartbeat.Disk(diskLow, Long.MAX_VALUE, 0, Map.of()),
+                memory,
+                remembered,
+                strain,
+                warmingUp,
+                limitsReached,
+                certificateExpires);
+    }
+}

@@ -122,6 +122,9 @@ final class ClusterMetrics {
         long leaderless =
                 status.groups().stream().filter(group -> group.leader() == null).count();
         gauge("groups_without_leader", "Replicated logs with no leader.", (double) leaderless);
+        long homeless =
+                status.groups().stream().filter(Status.Group::waitsForRoom).count();
+        gauge("groups_waiting_for_room", "Replicated logs whose new replica fits on no node.", (double) homeless);
     }
 
     private void addLedger(LedgerSummary ledger, Status status) {

@@ -126,7 +126,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 timeline,
                 workers,
                 sender,
-                new SideWorkers(charter.settings(), link, readers),
+                workers.side(link, readers),
                 readers,
                 background,
                 syncer,
@@ -194,7 +194,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         // A replica that is elected but still loads is not short of CPU.
         boolean gauged = machine.isLeading();
         if (gauged) {
-            gauge.asked();
+            gauge.asked(partition, bytes);
         }
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
         machine.submit(events, backfill, verdicts -> {

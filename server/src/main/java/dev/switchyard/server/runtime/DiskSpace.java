@@ -1,8 +1,11 @@
 package dev.switchyard.server.runtime;
 
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.protocol.GroupId;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,10 +17,18 @@ public final class DiskSpace {
     private final File folder;
     private volatile boolean low;
     private volatile boolean roomy;
+    private volatile Map<GroupId, Long> replicaBytes;
 
     public DiskSpace(Path folder, Loop loop) {
         this.folder = folder.toFile();
+        replicaBytes = ReplicaSizes.under(this.folder);
         loop.every(200, this::look);
+        loop.every(5000, () -> replicaBytes = ReplicaSizes.under(this.folder));
+    }
+
+    /** For control, which places replicas by it. */
+    public Heartbeat.Disk report() {
+        return new Heartbeat.Disk(low, freeBytes(), reserveBytes(), replicaBytes);
     }
 
     public boolean isLow() {

@@ -1,11 +1,17 @@
 package dev.switchyard.server.runtime;
 
-import com.sun.management.OperatingSystemMXBean;
+import dev.switchyard.core.control.balance.Rest;
 import dev.switchyard.core.control.cluster.Heartbeat.Strain;
-import java.lang.management.ManagementFactory;
-import java.util.Arrays;
+import dev.switchyard.protocol.GroupId;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 
 /** How busy this machine is, and whether its partitions' leaders keep senders waiting. One thread looks, once a second. */
 public final class StrainGauge {
@@ -14,33 +20,33 @@ public final class StrainGauge {
     /** Longer than a failover's backlog lasts on a node that can carry it. */
     private static final int SLOW_AFTER_LOOKS = 3;
 
-    /** Senders pay for each try at a node that is still slow, so its rest doubles, until it has been well for a while. */
-    private static final int FIRST_REST_LOOKS = 60;
+    private static final int RECENT_LOOKS = 5;
 
-    private static final int MOST_REST_LOOKS = 32 * FIRST_REST_LOOKS;
-    private static final int WELL_LOOKS = 300;
+    private record Look(CpuMeter.Reading cpu, Map<GroupId, Long> intake) {}
 
-    private final DoubleSupplier cpuLoad;
-    private final double[] recentCpu = {1, 1, 1, 1, 1};
+    private final Supplier<CpuMeter.Reading> cpu;
+    private final Deque<Look> recent =
+            new ArrayDeque<>(Collections.nCopies(RECENT_LOOKS, new Look(CpuMeter.Reading.NONE, Map.of())));
+    private final Map<Integer, Long> intake = new ConcurrentHashMap<>();
     private final AtomicInteger asked = new AtomicInteger();
     private final AtomicInteger prompt = new AtomicInteger();
-    private int looks;
+    private final Rest rest = new Rest();
+    private long lookedMs;
     private int slowLooks;
-    private int restLooks = FIRST_REST_LOOKS;
-    private long looksSinceSlow = Integer.MAX_VALUE;
-    private volatile Strain strain = new Strain(1, false, false);
+    private volatile Strain strain = new Strain(1, 0, false, false, Map.of());
 
     public StrainGauge() {
-        this(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad);
+        this(new CpuMeter());
     }
 
-    StrainGauge(DoubleSupplier cpuLoad) {
-        this.cpuLoad = cpuLoad;
+    StrainGauge(Supplier<CpuMeter.Reading> cpu) {
+        this.cpu = cpu;
     }
 
     /** A leader here was given events. */
-    public void asked() {
+    public void asked(int log, int bytes) {
         asked.incrementAndGet();
+        intake.merge(log, (long) bytes, Long::sum);
     }
 
     /** It has judged them. Only prompt verdicts are counted, so that a leader which gives none is slow too. */
@@ -51,20 +57,34 @@ public final class StrainGauge {
     }
 
     public void look() {
-        double load = cpuLoad.getAsDouble();
-        recentCpu[looks++ % recentCpu.length] = load >= 0 ? load : 1; // Negative or NaN if there is no reading.
+        lookedMs += 1000;
+        recent.remove();
+        recent.add(new Look(cpu.get(), takeIntake()));
         slowLooks = 2 * prompt.getAndSet(0) < asked.getAndSet(0) ? slowLooks + 1 : 0;
         boolean slow = slowLooks >= SLOW_AFTER_LOOKS;
-        if (slow && looksSinceSlow >= restLooks) {
-            restLooks = looksSinceSlow > restLooks + WELL_LOOKS
-                    ? FIRST_REST_LOOKS
-                    : Math.min(MOST_REST_LOOKS, 2 * restLooks);
+        if (slow) {
+            rest.begin(lookedMs);
         }
-        looksSinceSlow = slow ? 0 : looksSinceSlow + 1;
-        strain = new Strain(Arrays.stream(recentCpu).average().orElseThrow(), slow, looksSinceSlow < restLooks);
+        Map<GroupId, Long> perS = new HashMap<>();
+        recent.forEach(look -> look.intake.forEach((log, bytes) -> perS.merge(log, bytes / RECENT_LOOKS, Long::sum)));
+        strain = new Strain(
+                mean(CpuMeter.Reading::busy), mean(CpuMeter.Reading::urgent), slow, rest.lasts(lookedMs), perS);
     }
 
     public Strain strain() {
         return strain;
+    }
+
+    private Map<GroupId, Long> takeIntake() {
+        Map<GroupId, Long> taken = new HashMap<>();
+        intake.keySet().forEach(log -> taken.put(GroupId.partition(log), intake.remove(log)));
+        return taken;
+    }
+
+    /** In whole percents. */
+    private double mean(ToDoubleFunction<CpuMeter.Reading> share) {
+        return Math.round(
+                        100 * recent.stream().map(Look::cpu).mapToDouble(share).sum() / RECENT_LOOKS)
+                / 100.0;
     }
 }

@@ -147,7 +147,7 @@ class ControlPlaneTest {
                 () -> 0,
                 List::of,
                 () -> new Vitals(
-                        false,
+                        Heartbeat.Disk.ENDLESS,
                         Heartbeat.Memory.SPARE,
                         Heartbeat.Remembered.ALL,
                         new Heartbeat.Strain(0, false, false),

@@ -3,10 +3,12 @@ package dev.switchyard.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.cluster.Heartbeat.Strain;
+import dev.switchyard.protocol.GroupId;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StrainGaugeTest {
-    private final StrainGauge gauge = new StrainGauge(() -> 0.25);
+    private final StrainGauge gauge = new StrainGauge(() -> new CpuMeter.Reading(0.25, 0.25));
 
     @Test
     void aMachineCountsAsBusyUntilItHasBeenWatchedForAWhile() {
@@ -23,7 +25,8 @@ class StrainGaugeTest {
     @Test
     void mostlyLateVerdictsMakeItSlowAndItIsRememberedForAMinute() {
         assertThat(seconds(3, 4, 6, 0).slow()).isTrue();
-        assertThat(seconds(59, 10, 0, 0)).isEqualTo(new Strain(0.25, false, true));
+        assertThat(seconds(59, 10, 0, 0))
+                .isEqualTo(new Strain(0.25, 0.25, false, true, Map.of(GroupId.partition(7), 1000L)));
         assertThat(seconds(1, 10, 0, 0).slowOfLate()).isFalse();
     }
 
@@ -50,7 +53,7 @@ class StrainGaugeTest {
     private Strain seconds(int count, int prompt, int late, int unanswered) {
         for (int second = 0; second < count; second++) {
             for (int run = 0; run < prompt + late + unanswered; run++) {
-                gauge.asked();
+                gauge.asked(7, 100);
                 if (run < prompt + late) {
                     gauge.judged(run < prompt ? 200 : 1000);
                 }

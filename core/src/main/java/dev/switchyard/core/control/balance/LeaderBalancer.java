@@ -1,6 +1,7 @@
 package dev.switchyard.core.control.balance;
 
-import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.balance.Leaders.Handover;
+import dev.switchyard.core.control.cluster.Heartbeat.Strain;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.cluster.Roster;
@@ -8,16 +9,19 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** One round of handing leadership from draining, slow and busy nodes to idle ones. A leader does its group's work. */
+/**
+ * One round of handing over leaders: from nodes that must not lead, from busy nodes to those that would be less busy, and
+ * from nodes that lead many logs to those that lead few. Most requests wait for every log, so the busiest leader sets the pace.
+ */
 public final class LeaderBalancer {
-    private static final int HANDOVERS_FROM_A_NODE = 4;
-    /** From this many nodes on, control and the ledger get nodes with less else to do. */
+    private static final int FORCED_FROM_A_NODE = 4;
+    /** From this many nodes on, control and the ledger lead on different ones. */
     private static final int LARGE_CLUSTER = 6;
 
     /** A new leader's workers start from the last flush. */
@@ -28,148 +32,193 @@ public final class LeaderBalancer {
     /** A handover between busy nodes can cost senders more than the election did, and a restart would undo it anyway. */
     private static final long FAILOVER_MS = 60_000;
 
-    /** A machine that is less busy than this has room for a leader. */
-    private static final double SPARE_CPU = 0.65;
-
-    /** One that is busier takes leaders only from a machine that is busier still: by this much, while its JVM is young. */
-    private static final double CPU_MARGIN = 0.2;
-
-    private static final long YOUNG_MS = 120_000;
+    /** Below this, acks hardly wait for a core, and a handover would cost more than it gains. */
+    static final double BUSY_CPU = 0.6;
+    /** Above this, a new leader cannot work off the backlog that its handover leaves. */
+    private static final double MOST_CPU = 0.85;
+    /** Readings of like machines differ by up to this much. */
+    private static final double NOISE_CPU = 0.15;
+    /** A move must leave the busier of its two nodes this much less busy than the giver was. */
+    private static final double GAIN_CPU = 0.05;
 
     private final Roster roster;
     private final NodeReports census;
+    private final LoadHistory history;
     private final long nowMs;
-    private final Map<GroupId, NodeReports.Lead> leaders;
-    private final Map<String, Integer> load = new HashMap<>();
-
-    private final Map<String, Integer> handed = new HashMap<>();
+    private final Workload workload;
+    private final Leaders leaders;
     private final boolean calm;
     private final boolean failingOver;
+    /** One, unless nodes have so many logs that one alone would not show. */
+    private final int step;
 
-    public LeaderBalancer(Settings settings, long logTimeS, Roster roster, NodeReports census, long nowMs) {
-        leaders = new TreeMap<>(census.leaders(nowMs));
-        long untilCloseS = settings.smallestS() - Math.floorMod(logTimeS - settings.graceS(), settings.smallestS());
-        calm = logTimeS % settings.flushS() <= MOST_REPLAY_S
-                && untilCloseS >= Math.min(LEAST_UNTIL_CLOSE_S, settings.smallestS() / 2);
-        failingOver = census.failingOver(roster, leaders, FAILOVER_MS, nowMs);
+    private final Map<String, List<ReplicaInstruction>> errands = new TreeMap<>();
+    private final Map<String, Integer> taken = new TreeMap<>();
+    private final List<Handover> planned = new ArrayList<>();
+    private final int fewest;
+
+    public LeaderBalancer(
+            Settings settings, long logTimeS, Roster roster, NodeReports census, LoadHistory history, long nowMs) {
         this.roster = roster;
         this.census = census;
+        this.history = history;
         this.nowMs = nowMs;
-        leaders.forEach((group, lead) -> {
-            load.merge(lead.node(), weight(group), Integer::sum);
-            // The ledger's followers add up every row too.
-            if (!group.isPartition() && !group.equals(GroupId.CONTROL)) {
-                roster.nodesOf(group).stream()
-                        .filter(node -> !node.equals(lead.node()))
-                        .forEach(node -> load.merge(node, weight(group) / 2, Integer::sum));
-            }
-        });
+        Map<GroupId, NodeReports.Lead> leads = census.leaders(nowMs);
+        workload = new Workload(roster, census, leads, nowMs);
+        leaders = new Leaders(roster, census, leads, workload, nowMs);
+        calm = isCalm(settings, logTimeS);
+        failingOver = census.failingOver(roster, leads, FAILOVER_MS, nowMs);
+        step = Math.max(1, (int) workload.logsPerNode() / 4);
+        fewest = roster.seats().keySet().stream().mapToInt(leaders::count).min().orElse(0);
+    }
+
+    /** An instruction travels with the next tick, which should come soon after a flush and not soon before a close. */
+    private static boolean isCalm(Settings settings, long logTimeS) {
+        long sizeS = settings.smallestS();
+        long untilCloseS = Math.floorMod(settings.graceS() - (logTimeS + 1), sizeS);
+        return logTimeS % settings.flushS() <= MOST_REPLAY_S && untilCloseS >= Math.min(LEAST_UNTIL_CLOSE_S, sizeS - 1);
     }
 
     /** By the node that leads now. */
     public Map<String, List<ReplicaInstruction>> plan() {
-        Map<String, List<ReplicaInstruction>> errands = new TreeMap<>();
-        leaders.forEach((group, lead) -> {
-            List<ReplicaInstruction> ofNode = errands.computeIfAbsent(lead.node(), node -> new ArrayList<>());
-            if (ofNode.size() < HANDOVERS_FROM_A_NODE && !roster.moves().containsKey(group)) {
-                heir(group, lead.node(), ofNode.size()).ifPresent(to -> {
-                    ofNode.add(new ReplicaInstruction(group, null, to));
-                    handed.merge(to, 1, Integer::sum);
-                    load.merge(to, weight(group), Integer::sum);
-                    load.merge(lead.node(), -weight(group), Integer::sum);
-                });
-            }
-        });
+        leaders.nodes().forEach(this::force);
+        leaders.nodes().stream()
+                .sorted(Comparator.comparingDouble(node -> -busyShare(node)))
+                .forEach(this::relieve);
+        if (calm) {
+            leaders.nodes().stream()
+                    .sorted(Comparator.comparingInt(node -> -leaders.count(node)))
+                    .forEach(node -> give(node, () -> evening(node)));
+        }
+        planned.forEach(handover -> history.handed(handover.from(), handover.to(), nowMs));
         return errands;
     }
 
-    private Optional<String> heir(GroupId group, String from, int given) {
-        boolean forced = roster.draining(from)
-                || census.diskLow(from, nowMs)
-                || (group.equals(GroupId.CONTROL) && large() && leads(from, GroupId.LEDGER));
-        // Moving control or the ledger stalls every window for a moment, so partitions make way for them instead.
-        if (!forced && !(group.isPartition() && calm)) {
-            return Optional.empty();
+    private void force(String node) {
+        List<GroupId> groups = leaders.groupsOf(node);
+        boolean leaves = roster.draining(node) || census.diskLow(node, nowMs);
+        boolean crowded = roster.seats().size() >= LARGE_CLUSTER && groups.contains(GroupId.LEDGER);
+        for (GroupId group : groups) {
+            if ((leaves || (crowded && group.equals(GroupId.CONTROL)))
+                    && given(node) < FORCED_FROM_A_NODE
+                    && history.isHeard(node, nowMs)) {
+                leaders.handovers(group, node).stream()
+                        .min(Comparator.<Handover>comparingDouble(next -> Math.max(BUSY_CPU, busyShare(next.to())))
+                                .thenComparingInt(next -> leaders.count(next.to())))
+                        .ifPresent(this::order);
+            }
         }
-        return roster.nodesOf(group).stream()
-                .filter(node -> !node.equals(from) && census.current(group, node, nowMs))
-                .filter(node -> ReplicaBalancer.takesWork(roster, census, node, nowMs))
-                .filter(node ->
-                        forced || (isReadyForMore(node) && (relieves(node, from, given) || evensOut(node, from))))
-                .min(Comparator.comparingInt(this::loadOf));
     }
 
-    /** Most batches wait for every partition, so one slow node holds up all senders. It gives a quarter of its load a round. */
-    private boolean relieves(String node, String from, int given) {
-        Heartbeat.Strain heir = census.strain(node, nowMs);
-        return census.strain(from, nowMs).slow()
-                && given < Math.max(1, (loadOf(from) + given) / 4)
-                && !heir.equals(Heartbeat.Strain.UNKNOWN)
-                && !heir.slowOfLate()
-                && heir.cpu() < SPARE_CPU;
+    private void relieve(String node) {
+        boolean relievable = !relief(node).isEmpty();
+        boolean lasting = history.staysRelievable(node, relievable, nowMs);
+        if (calm && relievable && (lasting || strain(node).slow()) && give(node, () -> relief(node))) {
+            history.relieved(node, nowMs);
+        }
     }
 
-    /** A node that has just started is busy without leading anything, and would keep senders waiting. */
-    private boolean evensOut(String node, String from) {
-        Heartbeat.Strain heir = census.strain(node, nowMs);
-        Heartbeat.Strain giver = census.strain(from, nowMs);
-        double margin = census.upForMs(node, nowMs) < YOUNG_MS ? CPU_MARGIN : 0;
-        boolean room = heir.cpu() <= Math.max(SPARE_CPU, giver.cpu() - margin) || shareAMachine(node, from);
-        return (!failingOver || giver.slow())
-                && loadOf(from) > loadOf(node) + 1
-                && room
-                && (!heir.slowOfLate() || giver.slow());
+    /** Moving control or the ledger stalls every window for a moment, so they go last. */
+    private List<Handover> relief(String from) {
+        double busy = busyShare(from);
+        if (busy < BUSY_CPU || history.isNewToLeading(from, nowMs)) {
+            return List.of();
+        }
+        Leaders.Room room = (node, work) -> isReady(node)
+                && !isSpared(node)
+                && strain(node).cpu() <= busy - NOISE_CPU
+                && workload.cpuWith(node, work) <= Math.min(busy - GAIN_CPU, MOST_CPU);
+        List<Handover> chain = leaders.chain(from, any -> true, room);
+        if (!chain.isEmpty() || given(from) > 0) {
+            return chain;
+        }
+        return leaders.groupsOf(from).stream()
+                .filter(group -> !group.isPartition())
+                .flatMap(group -> leaders.handovers(group, from).stream())
+                .filter(next -> room.test(next.to(), workload.leading(next.group())) && !wouldCrowd(next))
+                .sorted(Comparator.comparingDouble(next -> strain(next.to()).cpu()))
+                .limit(1)
+                .toList();
     }
 
-    private boolean shareAMachine(String node, String other) {
-        return roster.members(List.of(node, other)).stream()
-                        .map(Member::host)
-                        .distinct()
-                        .count()
-                == 1;
+    private boolean wouldCrowd(Handover next) {
+        List<GroupId> groups = Stream.concat(Stream.of(next.group()), leaders.groupsOf(next.to()).stream())
+                .toList();
+        return roster.seats().size() >= LARGE_CLUSTER && groups.containsAll(List.of(GroupId.CONTROL, GroupId.LEDGER));
+    }
+
+    /** It stops short of making any node busier than the giver, so that {@link #relief} has no reason to undo it. */
+    private List<Handover> evening(String from) {
+        int count = leaders.count(from);
+        Strain giver = strain(from);
+        if (count <= fewest + 1 || (giver.slow() ? history.isNewToLeading(from, nowMs) : failingOver)) {
+            return List.of();
+        }
+        double mostCpu = giver.slow() ? MOST_CPU : Math.max(BUSY_CPU - GAIN_CPU, Math.min(giver.cpu(), MOST_CPU));
+        return leaders.chain(from, node -> leaders.count(node) + 1 < count, (node, work) -> {
+            boolean fits = workload.cpuWith(node, work) <= mostCpu || readTheSameCores(node, from);
+            // Once senders wait, a saturated giver's reading no longer shows how much it has to do.
+            boolean hasSpareTime = strain(node).cpu() < MOST_CPU && !isSpared(node);
+            return isReady(node) && (giver.slow() ? fits || hasSpareTime : fits && !isSpared(node));
+        });
+    }
+
+    /** Returns whether the node gave any. */
+    private boolean give(String node, Supplier<List<Handover>> next) {
+        boolean may = strain(node).slow() ? history.isHeard(node, nowMs) : history.isSettled(node, nowMs);
+        int before = given(node);
+        while (may && given(node) < step && !taken.containsKey(node)) {
+            List<Handover> chain = next.get();
+            chain.forEach(this::order);
+            may = !chain.isEmpty();
+        }
+        return given(node) > before;
+    }
+
+    private void order(Handover handover) {
+        errands.computeIfAbsent(handover.from(), node -> new ArrayList<>())
+                .add(new ReplicaInstruction(handover.group(), null, handover.to()));
+        taken.merge(handover.to(), 1, Integer::sum);
+        planned.add(handover);
+        leaders.apply(handover);
     }
 
     /**
      * Leading one group would slow a restarted node's catching up in the others. And its JVMs have yet to compile a
      * leader's code, so a round at most doubles what it leads.
      */
-    private boolean isReadyForMore(String node) {
-        int now = handed.getOrDefault(node, 0);
-        return census.allCurrent(node, nowMs)
+    private boolean isReady(String node) {
+        return taken.getOrDefault(node, 0) < Math.max(1, Math.min(step, leaders.kept(node)))
+                && given(node) == 0
+                && history.isSettled(node, nowMs)
+                && census.allCurrent(node, nowMs)
+                && !census.isLoading(node, nowMs)
                 && census.workersLoaded(node, nowMs)
-                && !census.warmingUp(node, nowMs)
-                && now < Math.max(1, loadOf(node) - now);
+                && !census.warmingUp(node, nowMs);
     }
 
-    private boolean leads(String node, GroupId group) {
-        NodeReports.Lead lead = leaders.get(group);
-        return lead != null && lead.node().equals(node);
+    private boolean isSpared(String node) {
+        return strain(node).slowOfLate() || history.rests(node, nowMs);
     }
 
-    private int weight(GroupId group) {
-        int nodes = roster.seats().size();
-        if (group.isPartition()) {
-            return 1;
-        }
-        if (!large()) {
-            // With a log for each node, a node that led two would do far more than one that led these as well.
-            return roster.placement().keySet().stream()
-                                    .filter(GroupId::isPartition)
-                                    .count()
-                            > nodes
-                    ? 1
-                    : 0;
-        }
-        // Their work grows with the cluster: by 48 nodes each is a whole node's share.
-        int share = roster.placement().size() / nodes + 1;
-        return Math.max(2, share * Math.min(nodes, 48) / 48);
+    /** A node whose senders wait counts as saturated, whatever the cause: a bad link or disk shows in no CPU. */
+    private double busyShare(String node) {
+        return strain(node).slow() ? 1 : strain(node).urgentCpu();
     }
 
-    private boolean large() {
-        return roster.seats().size() >= LARGE_CLUSTER;
+    private boolean readTheSameCores(String node, String other) {
+        long hosts = roster.members(List.of(node, other)).stream()
+                .map(Member::host)
+                .distinct()
+                .count();
+        return hosts == 1 && Math.abs(strain(node).cpu() - strain(other).cpu()) < NOISE_CPU;
     }
 
-    private int loadOf(String node) {
-        return load.getOrDefault(node, 0);
+    private int given(String node) {
+        return errands.getOrDefault(node, List.of()).size();
+    }
+
+    private Strain strain(String node) {
+        return census.strain(node, nowMs);
     }
 }

@@ -17,9 +17,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** One round of moving replicas: off dead and draining nodes, apart from each other, and from full nodes to empty ones. */
+/**
+ * One round of moving replicas: off dead and draining nodes, apart from each other, from full nodes to empty ones, and off
+ * machines that are too slow for them. Each goes only where there is room.
+ */
 public final class ReplicaBalancer {
     private static final int MOVES_IN_A_ROUND = 256;
     /** A round runs on the thread that ticks, so it weighs only so many nodes, and the next one starts elsewhere. */
@@ -28,19 +32,29 @@ public final class ReplicaBalancer {
     /** A node is given work once it has been up for this long. */
     static final long STEADY_MS = 5000;
 
+    /** The gain must be worth copying a whole log. */
+    private static final double LEAST_GAIN_CPU = 0.25;
+
+    private static final double UNUSUAL_CPU = 0.1;
+
     private final Roster roster;
     private final NodeReports census;
+    private final LoadHistory history;
     private final long nowMs;
+    private final ReplicaRoom room;
     private final Map<GroupId, NodeReports.Lead> leaders;
     private final Map<String, Integer> load = new HashMap<>();
     private final Map<String, Integer> incoming = new HashMap<>();
     private final List<Member> takers;
+    private final double usualCpu;
     private final Map<GroupId, List<String>> begun = new TreeMap<>();
     private final Map<GroupId, List<String>> ended = new TreeMap<>();
 
     private int searchesLeft;
 
-    public ReplicaBalancer(Roster roster, NodeReports census, long nowMs) {
+    public ReplicaBalancer(Roster roster, NodeReports census, LoadHistory history, long nowMs) {
+        this.history = history;
+        room = new ReplicaRoom(roster, census, nowMs);
         this.roster = roster;
         this.census = census;
         this.nowMs = nowMs;
@@ -48,10 +62,16 @@ public final class ReplicaBalancer {
         takers = roster.members().stream()
                 .filter(node -> takesWork(roster, census, node.name(), nowMs))
                 .toList();
+        usualCpu = takers.stream()
+                .mapToDouble(node -> census.strain(node.name(), nowMs).urgentCpu())
+                .sorted()
+                .skip(takers.size() / 2)
+                .findFirst()
+                .orElse(0);
         searchesLeft = NODES_WEIGHED_IN_A_ROUND / Math.max(1, takers.size());
         for (GroupId group : roster.placement().keySet()) {
             roster.goalOf(group).forEach(node -> load.merge(node, 1, Integer::sum));
-            newcomer(group).ifPresent(node -> incoming.merge(node, 1, Integer::sum));
+            roster.newcomer(group).ifPresent(node -> incoming.merge(node, 1, Integer::sum));
         }
     }
 
@@ -60,7 +80,11 @@ public final class ReplicaBalancer {
         return heard != null
                 && nowMs - heard.upSinceMs() >= STEADY_MS
                 && !roster.draining(node)
-                && !heard.beat().diskLow();
+                && !heard.beat().disk().low();
+    }
+
+    static boolean mustLeave(Roster roster, NodeReports census, String node, long nowMs) {
+        return isGone(roster, census, node, nowMs) || roster.draining(node);
     }
 
     public Optional<Change.Moves> plan() {
@@ -72,13 +96,19 @@ public final class ReplicaBalancer {
                 .filter(group -> !roster.moves().containsKey(group) && !ended.containsKey(group))
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(still, new Random(nowMs));
-        still.forEach(this::evacuate);
+        // The largest first, since the small ones fit in what they leave.
+        still.stream()
+                .filter(group ->
+                        roster.nodesOf(group).stream().anyMatch(node -> mustLeave(roster, census, node, nowMs)))
+                .sorted(Comparator.comparingLong(group -> -room.bytesOf(group)))
+                .forEach(this::evacuate);
         // Evening out waits for repairs, and for every node, since one that is restarting will want its share back.
         boolean calm = begun.isEmpty() && load.keySet().stream().allMatch(node -> census.up(node, nowMs) != null);
         if (calm) {
             int least =
                     takers.stream().mapToInt(node -> loadOf(node.name())).min().orElse(0);
             still.forEach(group -> improve(group, least));
+            unburden(still);
         }
         return begun.isEmpty() && ended.isEmpty()
                 ? Optional.empty()
@@ -95,21 +125,25 @@ public final class ReplicaBalancer {
         boolean arrived = actual.size() == Placement.REPLICAS
                 && !actual.equals(recorded)
                 && actual.stream()
-                        .allMatch(node -> recorded.contains(node) || census.current(group, node, nowMs) || gone(node));
+                        .allMatch(node -> recorded.contains(node)
+                                || census.current(group, node, nowMs)
+                                || isGone(roster, census, node, nowMs));
         boolean hopeless = actual.containsAll(recorded)
-                && newcomer(group)
-                        .filter(node -> census.silentMs(node, nowMs) > 2 * STEADY_MS || roster.draining(node))
+                && roster.newcomer(group)
+                        .filter(node -> census.silentMs(node, nowMs) > 2 * STEADY_MS
+                                || roster.draining(node)
+                                || (!actual.contains(node) && room.isOverdrawn(node)))
                         .isPresent();
         if (arrived || hopeless) {
             ended.put(group, arrived ? actual : recorded);
-            newcomer(group).ifPresent(node -> incoming.merge(node, -1, Integer::sum));
+            roster.newcomer(group).ifPresent(node -> incoming.merge(node, -1, Integer::sum));
         }
     }
 
     private void evacuate(GroupId group) {
         for (String node : roster.nodesOf(group)) {
-            if ((gone(node) || roster.draining(node)) && movable(group, node)) {
-                search(group, others(group, node)).ifPresent(to -> begin(group, node, to));
+            if (mustLeave(roster, census, node, nowMs) && movable(group, node)) {
+                search(group, others(group, node), any -> true).ifPresent(to -> begin(group, node, to));
             }
         }
     }
@@ -121,13 +155,53 @@ public final class ReplicaBalancer {
             List<Member> others = others(group, from.name());
             int overlap = Placement.overlap(from, others);
             if ((overlap > 0 || loadOf(from.name()) > least + 1) && movable(group, from.name())) {
-                search(group, others)
+                search(group, others, to -> overlap > 0 || !isBusierThanMost(to))
                         .filter(to -> Placement.overlap(to, others) < overlap
                                 || (Placement.overlap(to, others) == overlap
                                         && loadOf(from.name()) > loadOf(to.name()) + 1))
                         .ifPresent(to -> begin(group, from.name(), to));
             }
         }
+    }
+
+    /** A machine that is busy with few replicas is slow, and may have just been relieved of some. */
+    private boolean isBusierThanMost(String node) {
+        return census.strain(node, nowMs).urgentCpu() > Math.max(LeaderBalancer.BUSY_CPU, usualCpu + UNUSUAL_CPU);
+    }
+
+    /** A machine that giving up leaders has not relieved gives up its costliest replica, since it still has senders to serve. */
+    private void unburden(List<GroupId> still) {
+        List<String> overworked = load.keySet().stream()
+                .filter(node -> history.isOverworked(node, nowMs))
+                .sorted()
+                .toList();
+        if (overworked.isEmpty() || !begun.isEmpty()) {
+            return;
+        }
+        Workload workload = new Workload(roster, census, leaders, nowMs);
+        for (String from : overworked) {
+            double mostCpu = census.strain(from, nowMs).urgentCpu() - LEAST_GAIN_CPU;
+            still.stream()
+                    .filter(group -> roster.nodesOf(group).contains(from) && workload.holding(group) > 0)
+                    .filter(group ->
+                            !Objects.requireNonNull(leaders.get(group)).node().equals(from))
+                    .filter(group -> movable(group, from))
+                    .max(Comparator.comparingDouble(workload::holding))
+                    .ifPresent(group -> unburden(
+                            group,
+                            from,
+                            to -> incoming.getOrDefault(to, 0) == 0
+                                    && workload.cpuWith(to, workload.holding(group))
+                                            <= Math.min(mostCpu, LeaderBalancer.BUSY_CPU)));
+        }
+    }
+
+    private void unburden(GroupId group, String from, Predicate<String> hasSpareCpu) {
+        List<Member> others = others(group, from);
+        int overlap = Placement.overlap(roster.members(List.of(from)).get(0), others);
+        search(group, others, hasSpareCpu)
+                .filter(to -> Placement.overlap(to, others) <= overlap)
+                .ifPresent(to -> begin(group, from, to));
     }
 
     private boolean movable(GroupId group, String from) {
@@ -147,12 +221,13 @@ public final class ReplicaBalancer {
                             .sorted()
                             .toList());
             incoming.merge(to.name(), 1, Integer::sum);
+            room.expect(group, to.name());
             load.merge(to.name(), 1, Integer::sum);
             load.merge(from, -1, Integer::sum);
         }
     }
 
-    private Optional<Member> search(GroupId group, List<Member> others) {
+    private Optional<Member> search(GroupId group, List<Member> others, Predicate<String> suits) {
         searchesLeft--;
         List<String> holders = roster.nodesOf(group);
         return Placement.best(
@@ -160,7 +235,7 @@ public final class ReplicaBalancer {
                 others,
                 takers.stream()
                         .filter(node -> !holders.contains(node.name()))
-                        .filter(node -> !(group.isPartition() && census.shortOfMemory(node.name(), nowMs)))
+                        .filter(node -> room.fits(group, node) && suits.test(node.name()))
                         .toList(),
                 load);
     }
@@ -171,13 +246,7 @@ public final class ReplicaBalancer {
                 .toList());
     }
 
-    private Optional<String> newcomer(GroupId group) {
-        return roster.goalOf(group).stream()
-                .filter(node -> !roster.nodesOf(group).contains(node))
-                .findAny();
-    }
-
-    private boolean gone(String node) {
+    private static boolean isGone(Roster roster, NodeReports census, String node, long nowMs) {
         return census.silentMs(node, nowMs) > roster.replaceAfterS() * 1000;
     }
 

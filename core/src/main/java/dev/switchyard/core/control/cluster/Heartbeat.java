@@ -2,9 +2,11 @@ package dev.switchyard.core.control.cluster;
 
 import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wallMs its wall clock
  * @param configRevision that of its copy
- * @param diskLow whether its partitions refuse events for lack of room
  * @param memory for identities
- * @param strain null where nothing measures it
  * @param warmingUp whether it is still compiling the code that a partition's leader runs
  * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
  * @param witnessedMs the time by its {@link TimeWitness}; null if that cannot tell
@@ -27,10 +27,10 @@ public record Heartbeat(
         long configRevision,
         List<ReplicaStatus> replicas,
         List<WorkerReport> workers,
-        boolean diskLow,
+        Disk disk,
         Memory memory,
         Remembered remembered,
-        @Nullable Strain strain,
+        Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
         @Nullable Long witnessedMs,
@@ -57,13 +57,32 @@ public record Heartbeat(
     }
 
     /**
-     * @param cpu the busy share of its machine's cores in the last few seconds
+     * @param low whether its partitions refuse events for lack of room
+     * @param reserveBytes the free space below which they do
+     * @param replicaBytes also of copies that are still arriving
+     */
+    public record Disk(boolean low, long freeBytes, long reserveBytes, Map<GroupId, Long> replicaBytes) {
+        public static final Disk ENDLESS = new Disk(false, Long.MAX_VALUE, 0, Map.of());
+
+        public long bytesOf(GroupId group) {
+            return replicaBytes.getOrDefault(group, 0L);
+        }
+    }
+
+    /**
+     * @param cpu the share of its cores' time in the last few seconds that was not idle, stolen time included
+     * @param urgentCpu the same without background work, which gives way
      * @param slow whether its leaders have kept most senders waiting for those seconds
      * @param slowOfLate whether they have within the last minute, or longer ago if it keeps happening
+     * @param intake the bytes a second that each log was given, if it leads here
      */
-    public record Strain(double cpu, boolean slow, boolean slowOfLate) {
-        /** Stands for a node that does not say. */
-        public static final Strain UNKNOWN = new Strain(-1, false, false);
+    public record Strain(double cpu, double urgentCpu, boolean slow, boolean slowOfLate, Map<GroupId, Long> intake) {
+        public static final Strain IDLE = new Strain(0, false, false);
+
+        /** Of a node with no background work, whose logs are alike. */
+        public Strain(double cpu, boolean slow, boolean slowOfLate) {
+            this(cpu, cpu, slow, slowOfLate, Map.of());
+        }
     }
 
     /** Whether a node with these replicas has no use for workers yet: it leads nothing, and is given nothing to lead. */
@@ -86,10 +105,10 @@ public record Heartbeat(
                 configRevision,
                 replicas,
                 workers,
-                false,
+                Disk.ENDLESS,
                 Memory.SPARE,
                 Remembered.ALL,
-                null,
+                Strain.IDLE,
                 false,
                 List.of(),
                 witnessedMs,

@@ -78,6 +78,19 @@ public final class NodeReports {
         return last != null && last.beat().replicas().stream().allMatch(ReplicaStatus::current);
     }
 
+    public boolean isLoading(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null && last.beat().replicas().stream().anyMatch(ReplicaStatus::loading);
+    }
+
+    public boolean leadsALog(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null
+                && last.beat().replicas().stream()
+                        .anyMatch(
+                                replica -> replica.leading() && replica.group().isPartition());
+    }
+
     /** A build that cannot be loaded is not waited for. */
     public boolean workersLoaded(String node, long nowMs) {
         Heard last = up(node, nowMs);
@@ -86,8 +99,12 @@ public final class NodeReports {
     }
 
     public boolean diskLow(String node, long nowMs) {
+        return disk(node, nowMs).low();
+    }
+
+    public Heartbeat.Disk disk(String node, long nowMs) {
         Heard last = up(node, nowMs);
-        return last != null && last.beat().diskLow();
+        return last == null ? Heartbeat.Disk.ENDLESS : last.beat().disk();
     }
 
     public boolean shortOfMemory(String node, long nowMs) {
@@ -108,7 +125,7 @@ public final class NodeReports {
 
     public Heartbeat.Strain strain(String node, long nowMs) {
         Heard last = up(node, nowMs);
-        return Objects.requireNonNullElse(last == null ? null : last.beat().strain(), Heartbeat.Strain.UNKNOWN);
+        return last == null ? Heartbeat.Strain.IDLE : last.beat().strain();
     }
 
     public long silentMs(String node, long nowMs) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,13 @@ public record Roster(
     /** Where a group will be once any move has ended. */
     public List<String> goalOf(GroupId group) {
         return moves.getOrDefault(group, nodesOf(group));
+    }
+
+    /** The node that a group is being moved to, if any. */
+    public Optional<String> newcomer(GroupId group) {
+        return goalOf(group).stream()
+                .filter(node -> !nodesOf(group).contains(node))
+                .findAny();
     }
 
     public List<GroupId> groupsOn(String node) {

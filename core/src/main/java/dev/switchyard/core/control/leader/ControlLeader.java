@@ -12,6 +12,7 @@ import dev.switchyard.core.control.Refusal;
 import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.balance.Heirs;
 import dev.switchyard.core.control.balance.LeaderBalancer;
+import dev.switchyard.core.control.balance.LoadHistory;
 import dev.switchyard.core.control.balance.LogSplitter;
 import dev.switchyard.core.control.balance.ReplicaBalancer;
 import dev.switchyard.core.control.balance.ReplicaInstruction;
@@ -52,9 +53,10 @@ public final class ControlLeader {
     private static final int TIMEKEEPERS = 5;
     private static final long CLOCK_FRESH_MS = 2500;
     private static final long LOOK_EVERY_MS = 250;
-    private static final long BALANCE_EVERY_MS = 1000;
-    /** Long enough for heartbeats to show the last round's effect. */
-    private static final long HAND_OVER_EVERY_MS = 3000;
+    /** It balances once after each tick, and this often while there are none. */
+    private static final long BALANCE_EVERY_MS = 1500;
+    /** A handover that its node has not fetched by then is out of date. */
+    private static final long ERRANDS_LAST_MS = 2500;
 
     private static final long LEDGER_FRESH_MS = 3000;
     private static final long TRAFFIC_FRESH_MS = 30_000;
@@ -64,6 +66,7 @@ public final class ControlLeader {
     private final ClusterClock clock;
     private final Log log;
     private final NodeReports census;
+    private final LoadHistory history = new LoadHistory();
     private final BuildWatch builds;
     private final PlanDriver driver;
     private final RepairDriver repairs;
@@ -81,7 +84,8 @@ public final class ControlLeader {
     private boolean pastBarrier;
     private long lookAtMs;
     private long balanceAtMs;
-    private long handOverAtMs;
+    private long balancedS;
+    private long errandsEndMs;
 
     public ControlLeader(Charter charter, ControlState state, ClusterClock clock, Log log, long nowMs) {
         this.charter = charter;
@@ -95,7 +99,7 @@ public final class ControlLeader {
         driver = new PlanDriver(state, census);
         repairs = new RepairDriver(state, builds);
         desk = new CommandDesk(state, census, builds, log, this::prepare, this::isRecomputing);
-        lookAtMs = balanceAtMs = handOverAtMs = nowMs;
+        lookAtMs = balanceAtMs = errandsEndMs = nowMs;
     }
 
     /** Does whatever is due, and returns the time by which it must be called again. */
@@ -109,7 +113,8 @@ public final class ControlLeader {
             repairs.next(recentLedger(), nowMs).or(() -> planned).ifPresent(this::propose);
             desk.poll(nowMs);
         }
-        if (nowMs >= balanceAtMs) {
+        if (nowMs >= balanceAtMs || state.timeS() > balancedS) {
+            balancedS = state.timeS();
             balanceAtMs = nowMs + BALANCE_EVERY_MS;
             balance();
         }
@@ -279,16 +284,23 @@ public final class ControlLeader {
         if (!census.complete(state.roster, nowMs)) {
             return;
         }
+        history.look(state.roster, census, nowMs);
         place().ifPresent(this::propose);
         heirs = new Heirs(state.roster, census, nowMs).byNode();
-        if (nowMs >= handOverAtMs) {
-            errands.clear();
-            errands.putAll(new LeaderBalancer(charter.settings(), state.timeS(), state.roster, census, nowMs).plan());
-            if (errands.values().stream().anyMatch(ofNode -> !ofNode.isEmpty())) {
-                handOverAtMs = nowMs + HAND_OVER_EVERY_MS;
-            }
-        }
+        handOver();
         orderMoves();
+    }
+
+    private void handOver() {
+        Map<String, List<ReplicaInstruction>> planned =
+                new LeaderBalancer(charter.settings(), state.timeS(), state.roster, census, history, nowMs).plan();
+        if (nowMs >= errandsEndMs) {
+            errands.clear();
+        }
+        if (!planned.isEmpty()) {
+            errands.putAll(planned);
+            errandsEndMs = nowMs + ERRANDS_LAST_MS;
+        }
     }
 
     /** A new log is founded from its parent's replicas, so nothing moves during a split. */
@@ -298,7 +310,7 @@ public final class ControlLeader {
         if (births != null) {
             return splitter.born(births);
         }
-        Optional<Change.Moves> moves = new ReplicaBalancer(state.roster, census, nowMs).plan();
+        Optional<Change.Moves> moves = new ReplicaBalancer(state.roster, census, history, nowMs).plan();
         return moves.isEmpty() && state.roster.moves().isEmpty() && state.timeS() > 0 ? splitter.split() : moves;
     }
 

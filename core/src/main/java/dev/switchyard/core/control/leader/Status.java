@@ -133,6 +133,8 @@ public record Status(
 
     /**
      * @param clockOffsetMs from the cluster's clock; null while the node is down
+     * @param cpu the busy share of its cores, 0 to 1; null while it is down
+     * @param diskFreeBytes null while it is down
      * @param diskLow whether it is so short of disk that it is given no replicas or leaders
      * @param memoryLow whether it is so short of memory for identities that it is given no partitions
      * @param slow whether its leaders have kept senders waiting of late, so that it leads less than its share
@@ -149,6 +151,8 @@ public record Status(
             @Nullable Long clockOffsetMs,
             int replicas,
             int leaders,
+            @Nullable Double cpu,
+            @Nullable Long diskFreeBytes,
             boolean diskLow,
             boolean memoryLow,
             boolean slow,
@@ -159,12 +163,18 @@ public record Status(
     /** A version with buckets whose worker does not run on a node. Without a {@code cause}, it is still starting. */
     public record IdleVersion(String version, @Nullable String cause) {}
 
-    /** {@code movingTo} is where its replicas are going, while one is being moved. */
+    /**
+     * @param movingTo where its replicas are going, while one is being moved
+     * @param bytes the size of its largest replica on disk
+     * @param waitsForRoom whether a replica must be rebuilt or moved, and no node has the disk or memory for it
+     */
     public record Group(
             GroupId group,
             @Nullable String leader,
             List<ReplicaHealth> replicas,
-            @Nullable List<String> movingTo) {}
+            @Nullable List<String> movingTo,
+            long bytes,
+            boolean waitsForRoom) {}
 
     public enum Health {
         @JsonProperty("current")

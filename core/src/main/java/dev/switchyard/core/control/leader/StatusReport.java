@@ -8,6 +8,7 @@ import dev.switchyard.core.control.Ramp;
 import dev.switchyard.core.control.RampRules;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.Words;
+import dev.switchyard.core.control.balance.ReplicaRoom;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -26,6 +27,7 @@ import dev.switchyard.protocol.ReplicaStatus;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -65,8 +67,9 @@ public record StatusReport(
      */
     public Status status(long askedMs, @Nullable String waiting, @Nullable String degraded) {
         Map<GroupId, NodeReports.Lead> leaders = census.leaders(nowMs);
+        ReplicaRoom room = new ReplicaRoom(roster, census, nowMs);
         List<Status.Group> groups = roster.placement().keySet().stream()
-                .map(group -> group(group, leaders.get(group)))
+                .map(group -> group(group, leaders.get(group), room))
                 .toList();
         boolean caughtUp =
                 degraded == null && timeline.timeS() > 0 && groups.stream().allMatch(group -> caughtUp(group, askedMs));
@@ -81,7 +84,7 @@ public record StatusReport(
                 timeline.routing().newestNumber(),
                 caughtUp,
                 degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
-                warnings(nodes),
+                warnings(nodes, groups),
                 charter.settings(),
                 config.retention(),
                 Words.time(Math.max(firstTickS(), latestOfNodes(Heartbeat.Remembered::sinceS))),
@@ -116,7 +119,7 @@ public record StatusReport(
                 .reduce(0, Math::max);
     }
 
-    private List<String> warnings(List<Status.Node> nodes) {
+    private List<String> warnings(List<Status.Node> nodes, List<Status.Group> groups) {
         List<String> warnings = new ArrayList<>();
         if (clockTrouble != null) {
             warnings.add(clockTrouble.message());
@@ -129,7 +132,21 @@ public record StatusReport(
         }
         CertificateWarning.of(nodes, Instant.ofEpochMilli(nowMs + clockOffsetMs))
                 .ifPresent(warnings::add);
+        List<Status.Group> homeless =
+                groups.stream().filter(Status.Group::waitsForRoom).toList();
+        if (!homeless.isEmpty()) {
+            warnings.add(noRoom(homeless));
+        }
         return warnings;
+    }
+
+    private static String noRoom(List<Status.Group> groups) {
+        Status.Group largest = Collections.max(groups, Comparator.comparingLong(Status.Group::bytes));
+        return "No node has the disk or memory for a new replica of %s (%d MiB)%s. Add a node, free some disk, or shorten the log's retention."
+                .formatted(
+                        largest.group(),
+                        largest.bytes() >> 20,
+                        groups.size() == 1 ? "" : ", or of " + (groups.size() - 1) + " more");
     }
 
     private boolean caughtUp(Status.Group group, long askedMs) {
@@ -284,6 +301,8 @@ public record StatusReport(
                     heard == null ? null : heard.clockOffsetMs() - clockOffsetMs,
                     replicas.getOrDefault(name, 0),
                     leaders.getOrDefault(name, 0),
+                    heard == null ? null : heard.beat().strain().cpu(),
+                    heard == null ? null : heard.beat().disk().freeBytes(),
                     census.diskLow(name, nowMs),
                     census.shortOfMemory(name, nowMs),
                     census.strain(name, nowMs).slowOfLate(),
@@ -317,7 +336,7 @@ public record StatusReport(
         return worker.crashes() >= MANY_CRASHES ? "its worker keeps dying; see the node's log" : null;
     }
 
-    private Status.Group group(GroupId group, NodeReports.@Nullable Lead lead) {
+    private Status.Group group(GroupId group, NodeReports.@Nullable Lead lead, ReplicaRoom room) {
         List<Status.ReplicaHealth> replicas = new ArrayList<>();
         for (String node : roster.nodesOf(group)) {
             ReplicaStatus status = census.replica(group, node, nowMs);
@@ -334,7 +353,9 @@ public record StatusReport(
                 group,
                 lead == null ? null : lead.node(),
                 replicas,
-                roster.moves().get(group));
+                roster.moves().get(group),
+                room.bytesOf(group),
+                room.isAwaited(group));
     }
 
     private List<Status.Waiting> waiting() {

@@ -160,7 +160,7 @@ class MembershipTest {
 
         rig.worker = (node, healthy) -> healthy;
         int led = 0;
-        for (int second = 0; second < 60; second++) {
+        for (int second = 0; second < 90; second++) {
             rig.run(1);
             int now = Collections.frequency(rig.leaders.values(), "n0");
             assertThat(now).isLessThanOrEqualTo(Math.max(1, 2 * led));
@@ -185,8 +185,10 @@ class MembershipTest {
                     .isLessThan(Collections.frequency(elected.values(), "n1"));
             rig.run(57);
             assertThat(rig.leaders).isEqualTo(elected);
-            rig.run(30);
-            assertThat(spread(rig, Status.Node::leaders)).isLessThanOrEqualTo(1);
+            rig.run(60);
+            String control = rig.leaders.get(GroupId.CONTROL);
+            assertThat(spread(rig, node -> node.leaders() - (node.name().equals(control) ? 1 : 0)))
+                    .isLessThanOrEqualTo(1);
         }
     }
 

@@ -49,6 +49,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -57,11 +58,16 @@ final class Rig {
     /** On a full hour. */
     static final long START_S = 1_800_000_000;
 
+    static final long RESERVE_BYTES = 2L << 30;
+
     final Charter charter;
     final Map<String, Member> nodes = new TreeMap<>();
     final Set<String> lowDisks = new HashSet<>();
     final Map<String, Heartbeat.Memory> memories = new HashMap<>();
     final Map<String, Heartbeat.Strain> strains = new HashMap<>();
+    final Map<String, Long> diskBytes = new HashMap<>();
+    final Map<GroupId, Long> replicaBytes = new HashMap<>();
+    final List<ReplicaInstruction> handovers = new ArrayList<>();
     final Set<String> warmingUp = new HashSet<>();
     final Set<String> behindInLedger = new HashSet<>();
     final Set<String> down = new HashSet<>();
@@ -77,6 +83,10 @@ final class Rig {
     final List<Comparison> comparisons = new ArrayList<>();
     final long[] traffic = new long[Partitioner.BUCKETS];
     BiFunction<String, WorkerReport, WorkerReport> worker = (node, healthy) -> healthy;
+    /** For the nodes that are not in {@link #strains}. */
+    Function<String, Heartbeat.Strain> gauge = node -> Heartbeat.Strain.IDLE;
+
+    boolean copying = true;
     boolean committing = true;
     boolean ledgerUp = true;
     int rows = 10;
@@ -244,10 +254,10 @@ final class Rig {
                                 state.config().revision(),
                                 statuses.getOrDefault(name, List.of()),
                                 workers(name),
-                                lowDisks.contains(name),
+                                disk(name),
                                 memories.getOrDefault(name, Heartbeat.Memory.SPARE),
                                 Heartbeat.Remembered.ALL,
-                                strains.get(name),
+                                strain(name),
                                 warmingUp.contains(name),
                                 List.of(),
                                 witness.timeMs(nowMs),
@@ -255,6 +265,11 @@ final class Rig {
                                 0),
                         nowMs);
                 for (ReplicaInstruction errand : leader.takeErrands(name)) {
+                    if (errand.handOverTo() != null) {
+                        handovers.add(errand);
+                    } else if (!copying) {
+                        continue;
+                    }
                     replicas.compute(
                             errand.group(), (group, holders) -> Objects.requireNonNullElse(errand.moveTo(), holders));
                     leaders.compute(
@@ -262,6 +277,33 @@ final class Rig {
                 }
             }
         });
+    }
+
+    List<GroupId> ledBy(String node) {
+        return leaders.keySet().stream()
+                .filter(group -> node.equals(leaders.get(group)))
+                .toList();
+    }
+
+    List<GroupId> heldBy(String node) {
+        return replicas.keySet().stream()
+                .filter(group -> replicas.get(group).contains(node))
+                .toList();
+    }
+
+    private Heartbeat.Strain strain(String node) {
+        return strains.containsKey(node) ? strains.get(node) : gauge.apply(node);
+    }
+
+    private Heartbeat.Disk disk(String node) {
+        if (!diskBytes.containsKey(node)) {
+            return new Heartbeat.Disk(lowDisks.contains(node), Long.MAX_VALUE, 0, Map.of());
+        }
+        Map<GroupId, Long> held = new HashMap<>();
+        heldBy(node).forEach(group -> held.put(group, replicaBytes.getOrDefault(group, 0L)));
+        long freeBytes = diskBytes.get(node)
+                - held.values().stream().mapToLong(bytes -> bytes).sum();
+        return new Heartbeat.Disk(freeBytes < RESERVE_BYTES, freeBytes, RESERVE_BYTES, held);
     }
 
     private List<WorkerReport> workers(String node) {

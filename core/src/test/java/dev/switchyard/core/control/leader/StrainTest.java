@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 /** Where leaders go when nodes differ in how busy they are. */
 class StrainTest {
     private static final Strain IDLE = new Strain(0.3, false, false);
-    private static final Strain BUSY = new Strain(0.9, false, false);
+    private static final Strain BUSY = new Strain(0.8, false, false);
+    private static final Strain SATURATED = new Strain(0.9, false, false);
     private static final Strain SLOW = new Strain(0.9, true, true);
     private static final Strain RESTING = new Strain(0.3, false, true);
 
@@ -45,7 +46,7 @@ class StrainTest {
 
     @Test
     void nothingMovesWhenNoOtherNodeCouldDoBetter() {
-        for (Strain others : List.of(BUSY, SLOW, RESTING)) {
+        for (Strain others : List.of(SATURATED, SLOW, RESTING)) {
             Rig rig = settled(Rig.members(3, 0), others);
             Map<GroupId, String> before = Map.copyOf(rig.leaders);
             rig.strains.put("n0", SLOW);
@@ -70,25 +71,43 @@ class StrainTest {
     void aRestartedNodeGetsNoLeaderWhileItIsAsBusyAsThoseThatLead() {
         Rig rig = restarted(Rig.members(3, 0), BUSY);
         assertThat(led(rig, "n0")).isZero();
-        rig.strains.put("n0", new Strain(0.68, false, false));
-        rig.run(50);
+        rig.strains.put("n0", new Strain(0.4, false, false));
+        rig.run(70);
         assertThat(led(rig, "n0")).isGreaterThan(12);
     }
 
     @Test
-    void aClusterThatStaysBusyIsEvenedOutInTheEnd() {
+    void aBusyNodeThatLeadsNothingTakesItsShareOnlyOnceSendersWaitForTheOthers() {
         Rig rig = restarted(Rig.members(3, 0), BUSY);
         rig.run(120);
+        assertThat(led(rig, "n0")).isZero();
+        rig.strains.put("n1", SLOW);
+        rig.strains.put("n2", SLOW);
+        rig.run(70);
         assertThat(led(rig, "n0")).isGreaterThan(12);
     }
 
     @Test
-    void aNodeOfAnEarlierReleaseDoesNotPassForIdle() {
-        Rig rig = settled(Rig.members(3, 0), SLOW);
-        int share = led(rig, "n0");
-        rig.strains.remove("n0");
+    void aSaturatedNodeGetsNoLeaderHoweverLongSendersWaitForTheOthers() {
+        Rig rig = restarted(Rig.members(3, 0), SATURATED);
+        rig.strains.put("n1", SLOW);
+        rig.run(120);
+        assertThat(led(rig, "n0")).isZero();
+    }
+
+    @Test
+    void aNodeThatIsSlowWithItsFirstLogHasTimeToWarmUp() {
+        Rig rig = new Rig(Rig.members(3, 0), 3);
         rig.run(60);
-        assertThat(led(rig, "n0")).isEqualTo(share);
+        rig.strains.put("n0", SLOW);
+        rig.runUntil(() -> rig.ledBy("n0").isEmpty());
+        rig.strains.clear();
+        rig.runUntil(() -> !rig.ledBy("n0").isEmpty());
+        rig.strains.put("n0", SLOW);
+        rig.run(18);
+        assertThat(rig.ledBy("n0")).isNotEmpty();
+        rig.run(12);
+        assertThat(rig.ledBy("n0")).isEmpty();
     }
 
     @Test
@@ -147,7 +166,7 @@ class StrainTest {
         rig.down.add("n0");
         rig.run(5);
         rig.down.clear();
-        rig.run(60);
+        rig.run(80);
         return rig;
     }
 

@@ -1,0 +1,110 @@
+package dev.switchyard.core.control.balance;
+
+import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.control.cluster.Roster;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** What the balancers remember between rounds, so that they act on what lasts and see the effect of one move before the next. */
+public final class LoadHistory {
+    /** A new leader's replay is over by then, and has left the node's reading of its CPU. */
+    private static final long SETTLE_MS = 10_000;
+    /** A node that led nothing is slow at first, and so would be the next one that it passed the log on to. */
+    private static final long WARM_MS = 20_000;
+    /** Long enough for heartbeats to show who leads. */
+    private static final long HEARD_MS = 3000;
+    /** Bursts, flushes and a neighbour's noise are shorter. */
+    private static final long LASTING_MS = 8000;
+
+    /** A replica's move copies its whole log, so it takes more than a leader's. */
+    private static final double OVERWORKED_CPU = 0.75;
+
+    private static final long OVERWORKED_MS = 30_000;
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    private final Map<String, Past> nodes = new HashMap<>();
+
+    private static final class Past {
+        final Rest rest = new Rest();
+        long gaveMs = NEVER;
+        long tookMs = NEVER;
+        long ledNothingMs = NEVER;
+        boolean leadsALog;
+        long easyMs;
+        long unrelievableMs;
+
+        Past(long nowMs) {
+            easyMs = unrelievableMs = nowMs;
+        }
+    }
+
+    /** Call it before each round. */
+    public void look(Roster roster, NodeReports census, long nowMs) {
+        nodes.keySet().retainAll(roster.seats().keySet());
+        Set<String> copying = new HashSet<>();
+        roster.moves().keySet().forEach(group -> copying.addAll(roster.nodesOf(group)));
+        roster.moves().values().forEach(copying::addAll);
+        for (String node : roster.seats().keySet()) {
+            Past past = of(node, nowMs);
+            past.leadsALog = census.leadsALog(node, nowMs);
+            if (!past.leadsALog) {
+                past.ledNothingMs = nowMs;
+            }
+            if (census.strain(node, nowMs).urgentCpu() < OVERWORKED_CPU || copying.contains(node)) {
+                past.easyMs = nowMs;
+            }
+        }
+    }
+
+    /** Whether it has stayed very busy, although it had time to give its leaders away. */
+    boolean isOverworked(String node, long nowMs) {
+        Past past = of(node, nowMs);
+        return nowMs - Math.max(past.easyMs, past.gaveMs) >= OVERWORKED_MS;
+    }
+
+    /** Notes whether others could now relieve a node, and returns whether that has been so for a while. */
+    boolean staysRelievable(String node, boolean relievable, long nowMs) {
+        Past past = of(node, nowMs);
+        if (!relievable) {
+            past.unrelievableMs = nowMs;
+        }
+        return nowMs - past.unrelievableMs >= LASTING_MS;
+    }
+
+    void handed(String from, String to, long nowMs) {
+        of(from, nowMs).gaveMs = nowMs;
+        of(to, nowMs).tookMs = nowMs;
+    }
+
+    void relieved(String node, long nowMs) {
+        of(node, nowMs).rest.begin(nowMs);
+    }
+
+    boolean rests(String node, long nowMs) {
+        return of(node, nowMs).rest.lasts(nowMs);
+    }
+
+    /** Whether its readings show the effect of its last handover. */
+    boolean isSettled(String node, long nowMs) {
+        Past past = of(node, nowMs);
+        return nowMs - Math.max(past.gaveMs, past.tookMs) >= SETTLE_MS;
+    }
+
+    /** Whether heartbeats have had time to show who leads since its last handover. */
+    boolean isHeard(String node, long nowMs) {
+        Past past = of(node, nowMs);
+        return nowMs - Math.max(past.gaveMs, past.tookMs) >= HEARD_MS;
+    }
+
+    /** Whether a log that it has only just begun to lead may be what makes it busy or slow. */
+    boolean isNewToLeading(String node, long nowMs) {
+        Past past = of(node, nowMs);
+        return nowMs - past.tookMs < SETTLE_MS || (past.leadsALog && nowMs - past.ledNothingMs < WARM_MS);
+    }
+
+    private Past of(String node, long nowMs) {
+        return nodes.computeIfAbsent(node, first -> new Past(nowMs));
+    }
+}

@@ -1,0 +1,89 @@
+package dev.switchyard.core.control.balance;
+
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.protocol.GroupId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Which nodes have disk and memory for one more replica, once those that are on their way have arrived. */
+public final class ReplicaRoom {
+    private final Roster roster;
+    private final NodeReports census;
+    private final long nowMs;
+    /** By host, since nodes on one machine may well share its disk. */
+    private final Map<String, Long> arrivingBytes = new HashMap<>();
+
+    private final Map<GroupId, Long> sizes = new HashMap<>();
+
+    public ReplicaRoom(Roster roster, NodeReports census, long nowMs) {
+        this.roster = roster;
+        this.census = census;
+        this.nowMs = nowMs;
+        for (GroupId group : roster.moves().keySet()) {
+            roster.newcomer(group).ifPresent(node -> expect(group, node));
+        }
+        // A node that has lost its disk copies all its replicas again, with no move.
+        roster.placement()
+                .forEach((group, nodes) -> nodes.stream()
+                        .filter(node -> !census.current(group, node, nowMs))
+                        .forEach(node -> expect(group, node)));
+    }
+
+    /** The size of a group's largest replica. */
+    public long bytesOf(GroupId group) {
+        return sizes.computeIfAbsent(
+                group,
+                unknown -> roster.nodesOf(group).stream()
+                        .mapToLong(node -> census.disk(node, nowMs).bytesOf(group))
+                        .max()
+                        .orElse(0));
+    }
+
+    /** Whether a group is to leave a node, and every node that could take it lacks the room. */
+    public boolean isAwaited(GroupId group) {
+        List<String> holders = roster.nodesOf(group);
+        if (roster.moves().containsKey(group)
+                || holders.stream().noneMatch(node -> ReplicaBalancer.mustLeave(roster, census, node, nowMs))) {
+            return false;
+        }
+        List<Member> others = roster.members().stream()
+                .filter(node -> !holders.contains(node.name()) && !roster.draining(node.name()))
+                .filter(node -> census.up(node.name(), nowMs) != null)
+                .toList();
+        return !others.isEmpty() && others.stream().noneMatch(node -> fits(group, node));
+    }
+
+    /** It leaves slack, because the replica and its neighbours grow, and a node refuses events at its reserve. */
+    boolean fits(GroupId group, Member node) {
+        Heartbeat.Disk disk = census.disk(node.name(), nowMs);
+        long bytes = bytesOf(group);
+        long slackBytes = Math.min(bytes, Math.max(disk.reserveBytes(), bytes / 4));
+        return !disk.low()
+                && !(group.isPartition() && census.shortOfMemory(node.name(), nowMs))
+                && bytes + slackBytes <= leftBytes(node);
+    }
+
+    /** Whether the copies that run into a node no longer fit, even without slack. */
+    boolean isOverdrawn(String node) {
+        return census.up(node, nowMs) != null
+                && roster.members(List.of(node)).stream().anyMatch(member -> leftBytes(member) < 0);
+    }
+
+    void expect(GroupId group, String node) {
+        long missingBytes =
+                Math.max(0, bytesOf(group) - census.disk(node, nowMs).bytesOf(group));
+        if (census.up(node, nowMs) != null) {
+            roster.members(List.of(node))
+                    .forEach(member -> arrivingBytes.merge(member.host(), missingBytes, Long::sum));
+        }
+    }
+
+    private long leftBytes(Member node) {
+        Heartbeat.Disk disk = census.disk(node.name(), nowMs);
+        return disk.freeBytes() - disk.reserveBytes() - arrivingBytes.getOrDefault(node.host(), 0L);
+    }
+}

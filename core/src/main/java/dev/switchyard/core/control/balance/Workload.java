@@ -1,0 +1,84 @@
+package dev.switchyard.core.control.balance;
+
+import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.protocol.GroupId;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Foretells how busy a node would be with more work. The unit of work is leading an average log. What a unit costs a node
+ * comes from its own reading of its CPU, so a slow machine, a noisy neighbour and a costly job all count without being known.
+ */
+final class Workload {
+    /** Measured, in journal/leaders-follow-load.md. */
+    private static final double HOLDING = 0.4;
+
+    private static final double SERVING_SENDERS = 1.8;
+
+    /** At these sizes the ledger's leader, and control's, have twice a node's share of leading to do. */
+    private static final int NODES_FOR_LEDGER = 48;
+
+    private static final int NODES_FOR_CONTROL = 200;
+
+    private final NodeReports census;
+    private final long nowMs;
+    private final int nodes;
+    private final double logsPerNode;
+    private final Map<GroupId, Double> sizes = new HashMap<>();
+    private final Map<String, Double> work = new HashMap<>();
+    private final Map<String, Double> added = new HashMap<>();
+
+    Workload(Roster roster, NodeReports census, Map<GroupId, NodeReports.Lead> leaders, long nowMs) {
+        this.census = census;
+        this.nowMs = nowMs;
+        nodes = roster.seats().size();
+        long logs = roster.placement().keySet().stream()
+                .filter(GroupId::isPartition)
+                .count();
+        logsPerNode = (double) logs / nodes;
+        leaders.forEach((group, lead) -> sizes.put(
+                group, (double) census.strain(lead.node(), nowMs).intake().getOrDefault(group, 0L)));
+        double meanIntake = sizes.values().stream().mapToDouble(each -> each).sum() / logs;
+        // Part of a log's cost is for each entry, however few events it has.
+        sizes.replaceAll((group, intake) -> meanIntake == 0 ? 1 : 0.25 + 0.75 * intake / meanIntake);
+        roster.placement()
+                .forEach((group, holders) -> holders.forEach(node -> work.merge(node, holding(group), Double::sum)));
+        leaders.forEach((group, lead) -> work.merge(lead.node(), leading(group), Double::sum));
+    }
+
+    double logsPerNode() {
+        return logsPerNode;
+    }
+
+    /** What a group's leader does beyond its followers. */
+    double leading(GroupId group) {
+        if (group.isPartition()) {
+            return sizes.getOrDefault(group, 1.0);
+        }
+        return group.equals(GroupId.CONTROL) ? 2 * growing(NODES_FOR_CONTROL) : growing(NODES_FOR_LEDGER);
+    }
+
+    /** The ledger's followers add up every row too. */
+    double holding(GroupId group) {
+        if (group.isPartition()) {
+            return HOLDING * leading(group);
+        }
+        return group.equals(GroupId.CONTROL) ? 0 : growing(NODES_FOR_LEDGER);
+    }
+
+    /** The busy share of a node's machine with this much more work, and with what this round has given it. It may pass 1. */
+    double cpuWith(String node, double more) {
+        double measured = work.getOrDefault(node, 0.0) + SERVING_SENDERS * logsPerNode;
+        return census.strain(node, nowMs).cpu() * (1 + (added.getOrDefault(node, 0.0) + more) / measured);
+    }
+
+    void move(String from, String to, double amount) {
+        added.merge(from, -amount, Double::sum);
+        added.merge(to, amount, Double::sum);
+    }
+
+    private double growing(int fullAtNodes) {
+        return logsPerNode * Math.min(nodes, fullAtNodes) / fullAtNodes;
+    }
+}
