@@ -20,10 +20,9 @@ import picocli.CommandLine.Option;
 /** The options that name a cluster. */
 public final class Connection {
     private static final int MAX_NODES_ASKED = 16;
-    private static final int LISTEN_TIMEOUT_MS = 1500;
 
-    /** They are asked at once, so a long wait costs nothing. An overloaded node is slow to shake hands. */
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+    /** An overloaded node is slow to shake hands. */
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(6);
 
     @Option(names = "--dir", paramLabel = "DIR", description = "The folder of a cluster that `up` made.")
     private @Nullable Path dir;
@@ -67,21 +66,6 @@ public final class Connection {
         return IntStream.range(0, Math.min(all.urls().size(), MAX_NODES_ASKED))
                 .mapToObj(node -> client(() -> new ClusterApi(all.only(node), CONNECT_TIMEOUT)))
                 .toList();
-    }
-
-    /** The kernel of even an overloaded node accepts a connection at once. */
-    public boolean anyListens() {
-        return endpoint().urls().stream().limit(MAX_NODES_ASKED).parallel().anyMatch(Connection::listens);
-    }
-
-    private static boolean listens(URI url) {
-        try (Socket socket = new Socket()) {
-            int port = url.getPort() >= 0 ? url.getPort() : url.toURL().getDefaultPort();
-            socket.connect(new InetSocketAddress(url.getHost(), port), LISTEN_TIMEOUT_MS);
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
     }
 
     private static ClusterApi client(Supplier<ClusterApi> make) {

@@ -82,8 +82,9 @@ public final class UpCommand implements Subcommand {
         if (cluster.founded() || only != null) {
             refuseOtherSettings(cluster);
         } else {
-            Settings settings = options.settings(Math.max(0, Math.min(nodes, Settings.MAX_PARTITIONS / 2)));
             int first = Objects.requireNonNullElse(port, Members.DEFAULT_PORT);
+            ClusterSpec.checkNodes(nodes, first);
+            Settings settings = options.settings(nodes);
             cluster.found(
                     new ClusterSpec(
                             nodes,

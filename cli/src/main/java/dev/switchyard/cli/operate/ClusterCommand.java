@@ -23,7 +23,7 @@ abstract class ClusterCommand implements Subcommand {
         if (nodes.isEmpty()) {
             nodes = cluster.eachNode();
         }
-        return Operator.connect(nodes, cluster::anyListens);
+        return Operator.connect(nodes);
     }
 
     int execute(Command command) {

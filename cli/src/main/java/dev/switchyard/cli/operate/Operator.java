@@ -23,11 +23,11 @@ import java.util.function.BooleanSupplier;
 /** Sends an operator's calls to a node that can answer them. */
 final class Operator {
     private static final String STATUS = "/v1/status?partial=true";
-    /** A node that has just lost control takes almost 5 s to fall back on its own copy of the status. */
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(7);
-
-    /** For a second try if no node answered in time: a rollback is needed most when all are overloaded. */
-    private static final Duration OVERLOADED_TIMEOUT = Duration.ofSeconds(30);
+    /**
+     * A node that has just lost control takes almost 5 s to fall back on its own copy of the status. An overloaded one
+     * greets its newest connections first and closes them after as long, so waiting on is no better than a new try.
+     */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(6);
 
     /** Longer than a node waits for a deployed version's workers. */
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(90);
@@ -44,24 +44,12 @@ final class Operator {
      * Asks all nodes for their status, and takes the first that is in touch with control, or else any that answers. A
      * command is sent only once, and a frozen or cut-off node would leave its outcome unknown.
      */
-    static Operator connect(List<ClusterApi> nodes, BooleanSupplier anyListens) {
-        long beganNs = System.nanoTime();
-        try {
-            return probe(nodes, PROBE_TIMEOUT);
-        } catch (Failure noAnswer) {
-            if (System.nanoTime() - beganNs < PROBE_TIMEOUT.toNanos() || !anyListens.getAsBoolean()) {
-                throw noAnswer;
-            }
-            return probe(nodes, OVERLOADED_TIMEOUT);
-        }
-    }
-
-    private static Operator probe(List<ClusterApi> nodes, Duration timeout) {
+    static Operator connect(List<ClusterApi> nodes) {
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
             CompletionService<Operator> probes = new ExecutorCompletionService<>(threads);
             nodes.forEach(node -> probes.submit(() -> new Operator(
-                    node, node.withPatience(Duration.ZERO).withTimeout(timeout).get(STATUS, JsonNode.class))));
+                    node, node.withPatience(Duration.ZERO).withTimeout(PROBE_TIMEOUT).get(STATUS, JsonNode.class))));
             return best(probes, nodes.size());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
