@@ -88,13 +88,13 @@ public final class NodeTls {
 
     private Loaded load() throws IOException {
         try {
-            X509Certificate own = Newest.certificates(folder.resolve("node.pem"))[0];
-            checkPair(own, Newest.key(folder.resolve("node.key")));
-            Instant authorityEnds = Arrays.stream(Newest.certificates(folder.resolve("ca.pem")))
+            NodeIdentity own = NodeIdentity.read(folder);
+            own.checkPair();
+            Instant authorityEnds = NodeIdentity.certificates(folder.resolve("ca.pem")).stream()
                     .map(authority -> authority.getNotAfter().toInstant())
                     .max(Comparator.naturalOrder())
                     .orElseThrow();
-            Instant ends = own.getNotAfter().toInstant();
+            Instant ends = own.chain().get(0).getNotAfter().toInstant();
             Tls files = new Tls(folder);
             return new Loaded(
                     files.server(),
@@ -106,34 +106,13 @@ public final class NodeTls {
         }
     }
 
-    private static void checkPair(X509Certificate certificate, PrivateKey key) throws GeneralSecurityException {
-        String kind = certificate.getPublicKey().getAlgorithm();
-        Signature signature = Signature.getInstance(
-                kind.equals("EC") ? "SHA256withECDSA" : kind.equals("RSA") ? "SHA256withRSA" : kind);
-        // Netty may have read it with another provider, whose keys the JDK does not take.
-        signature.initSign(KeyFactory.getInstance(kind).generatePrivate(new PKCS8EncodedKeySpec(key.getEncoded())));
-        byte[] signed = signature.sign();
-        signature.initVerify(certificate.getPublicKey());
-        if (!signature.verify(signed)) {
-            throw new GeneralSecurityException("node.key is not the key of node.pem");
-        }
-    }
-
-    /** Hands each new connection to the newest context. Netty lends its readers of PEM files only to such a subclass. */
+    /** Hands each new connection to the newest context. */
     @SuppressWarnings("deprecation") // The negotiator is deprecated, but abstract.
     private static final class Newest extends SslContext {
         private final Supplier<SslContext> context;
 
         Newest(Supplier<SslContext> context) {
             this.context = context;
-        }
-
-        static X509Certificate[] certificates(Path file) throws GeneralSecurityException {
-            return toX509Certificates(file.toFile());
-        }
-
-        static PrivateKey key(Path file) throws GeneralSecurityException, IOException {
-            return toPrivateKey(file.toFile(), null);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package dev.switchyard.transport;
 
+import java.io.IOException;
+import java.security.GeneralSecurityException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -37,13 +39,23 @@ public record Tls(Path folder) {
 
     /** For a client that shows the node's certificate. */
     public SslContext mutualClient() {
+        NodeIdentity own = identity();
         return build(verifying(file("ca.pem"))
                 .sslProvider(SslProvider.OPENSSL)
-                .keyManager(file("node.pem"), file("node.key")));
+                .keyManager(own.key(), own.chain()));
     }
 
     private SslContextBuilder serving() {
-        return SslContextBuilder.forServer(file("node.pem"), file("node.key")).sslProvider(SslProvider.OPENSSL);
+        NodeIdentity own = identity();
+        return SslContextBuilder.forServer(own.key(), own.chain()).sslProvider(SslProvider.OPENSSL);
+    }
+
+    private NodeIdentity identity() {
+        try {
+            return NodeIdentity.read(folder);
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
     }
 
     private static SslContextBuilder verifying(File authority) {

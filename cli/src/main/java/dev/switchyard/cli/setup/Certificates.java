@@ -48,9 +48,9 @@ import org.bouncycastle.util.IPAddress;
 /** A folder with a cluster's certificate authority, and a subfolder for each node with all that it needs for TLS. */
 public final class Certificates {
     public static final Duration NODE_LIFETIME = Duration.ofDays(825);
-    private static final String CA = "ca.pem";
-    private static final String NODE = "node.pem";
-    private static final String NODE_KEY = "node.key";
+    static final String CA = "ca.pem";
+    static final String NODE = "node.pem";
+    static final String NODE_KEY = "node.key";
 
     private static final String CA_KEY = "ca.key";
     private static final Duration CA_LIFETIME = Duration.ofDays(7300);
@@ -101,34 +101,6 @@ public final class Certificates {
             write(folderOf(node).resolve(NODE), sign(certificate, signer));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot make a certificate: " + e.getMessage(), e);
-        }
-    }
-
-    /** A node with another's certificate could join, and be given replicas, though no peer can call it. */
-    static void check(Path nodeFolder, String host) throws IOException {
-        for (String name : List.of(CA, NODE, NODE_KEY)) {
-            if (!Files.isReadable(nodeFolder.resolve(name))) {
-                throw Failure.wrongCall(
-                        "cannot read " + nodeFolder.resolve(name) + "; --certs names this node's own folder");
-            }
-        }
-        Path file = nodeFolder.resolve(NODE);
-        try (InputStream pem = Files.newInputStream(file)) {
-            X509Certificate certificate =
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
-            certificate.checkValidity();
-            List<String> names = Objects.<Collection<List<?>>>requireNonNullElse(
-                            certificate.getSubjectAlternativeNames(), List.of())
-                    .stream()
-                    .map(name -> String.valueOf(name.get(1)))
-                    .toList();
-            String wildcard = host.replaceFirst("^[^.]+", "*");
-            if (names.stream().noneMatch(name -> name.equalsIgnoreCase(host) || name.equalsIgnoreCase(wildcard))) {
-                throw Failure.wrongCall(file + " is for " + names + ", not for " + host);
-            }
-        } catch (CertificateException e) {
-            throw Failure.refused(
-                    file + " is not valid (" + e.getMessage() + "); `switchyard certs --renew` makes a new one");
         }
     }
 

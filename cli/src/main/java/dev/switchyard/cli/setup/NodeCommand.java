@@ -82,6 +82,7 @@ public final class NodeCommand implements Subcommand {
         URI url = Members.url(config.self(), config.charter().tls());
         out.result(
                 Map.of("name", config.self().name(), "url", url), config.self().name() + " listens on " + url);
+        ClassArchive.keepUp();
         Thread.currentThread().join();
         return 0;
     }
@@ -143,7 +144,7 @@ public final class NodeCommand implements Subcommand {
         if (certs == null) {
             throw Failure.wrongCall("this cluster uses TLS: give --certs DIR, as made by `switchyard certs`");
         }
-        Certificates.check(certs, self.host());
+        CertificateCheck.require(certs, self.host());
     }
 
     private void checkPlainText(String listenOn) {

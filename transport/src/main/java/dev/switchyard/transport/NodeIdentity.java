@@ -1,0 +1,64 @@
+package dev.switchyard.transport;
+
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A node's key and its chain of certificates. */
+record NodeIdentity(PrivateKey key, List<X509Certificate> chain) {
+    private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
+
+    static NodeIdentity read(Path folder) throws GeneralSecurityException, IOException {
+        List<X509Certificate> chain = certificates(folder.resolve("node.pem"));
+        String kind = chain.get(0).getPublicKey().getAlgorithm();
+        return new NodeIdentity(KeyFactory.getInstance(kind).generatePrivate(keySpec(folder.resolve("node.key"))), chain);
+    }
+
+    void checkPair() throws GeneralSecurityException {
+        String kind = chain.get(0).getPublicKey().getAlgorithm();
+        Signature signature = Signature.getInstance(
+                kind.equals("EC") ? "SHA256withECDSA" : kind.equals("RSA") ? "SHA256withRSA" : kind);
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(chain.get(0).getPublicKey());
+        if (!signature.verify(signed)) {
+            throw new GeneralSecurityException("node.key is not the key of node.pem");
+        }
+    }
+
+    static List<X509Certificate> certificates(Path file) throws GeneralSecurityException {
+        return List.of(NettyPem.certificates(file));
+    }
+
+    /** Netty reads more forms, but first loads Bouncy Castle, which is a tenth of a node's start. */
+    private static PKCS8EncodedKeySpec keySpec(Path file) throws GeneralSecurityException, IOException {
+        Matcher usual = PKCS8.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+        return new PKCS8EncodedKeySpec(
+                usual.find()
+                        ? Base64.getMimeDecoder().decode(usual.group(1))
+                        : NettyPem.key(file).getEncoded());
+    }
+
+    /** Netty lends its readers of PEM files only to such a subclass. */
+    private abstract static class NettyPem extends SslContext {
+        static X509Certificate[] certificates(Path file) throws GeneralSecurityException {
+            return toX509Certificates(file.toFile());
+        }
+
+        static PrivateKey key(Path file) throws GeneralSecurityException, IOException {
+            return toPrivateKey(file.toFile(), null);
+        }
+    }
+}
