@@ -112,7 +112,7 @@ public final class Node implements AutoCloseable {
                 peerNetwork.loops(), matches(secret), MAX_PEER_REQUEST_BYTES, tls == null ? null : tls.mutualServer()));
         LeaderCaller caller = keep(new LeaderCaller(rpc, config));
         RemoteLedger ledger = new RemoteLedger(settings, caller, readers);
-        Workers workers = keep(new Workers(settings));
+        Workers workers = keep(new Workers(settings, config.data()));
         Loop watcher = keep(new Loop("room"));
         DiskSpace disk = new DiskSpace(config.data(), watcher);
         IdentityRoom memory = new IdentityRoom();
