@@ -23,7 +23,8 @@ record NodeIdentity(PrivateKey key, List<X509Certificate> chain) {
     static NodeIdentity read(Path folder) throws GeneralSecurityException, IOException {
         List<X509Certificate> chain = certificates(folder.resolve("node.pem"));
         String kind = chain.get(0).getPublicKey().getAlgorithm();
-        return new NodeIdentity(KeyFactory.getInstance(kind).generatePrivate(keySpec(folder.resolve("node.key"))), chain);
+        return new NodeIdentity(
+                KeyFactory.getInstance(kind).generatePrivate(keySpec(folder.resolve("node.key"))), chain);
     }
 
     void checkPair() throws GeneralSecurityException {

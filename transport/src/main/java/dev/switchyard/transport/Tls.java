@@ -1,14 +1,14 @@
 package dev.switchyard.transport;
 
-import java.io.IOException;
-import java.security.GeneralSecurityException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLException;
 
 /**
@@ -40,9 +40,7 @@ public record Tls(Path folder) {
     /** For a client that shows the node's certificate. */
     public SslContext mutualClient() {
         NodeIdentity own = identity();
-        return build(verifying(file("ca.pem"))
-                .sslProvider(SslProvider.OPENSSL)
-                .keyManager(own.key(), own.chain()));
+        return build(verifying(file("ca.pem")).sslProvider(SslProvider.OPENSSL).keyManager(own.key(), own.chain()));
     }
 
     private SslContextBuilder serving() {

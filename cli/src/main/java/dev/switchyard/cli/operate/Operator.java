@@ -18,7 +18,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
 
 /** Sends an operator's calls to a node that can answer them. */
 final class Operator {
@@ -49,7 +48,8 @@ final class Operator {
         try {
             CompletionService<Operator> probes = new ExecutorCompletionService<>(threads);
             nodes.forEach(node -> probes.submit(() -> new Operator(
-                    node, node.withPatience(Duration.ZERO).withTimeout(PROBE_TIMEOUT).get(STATUS, JsonNode.class))));
+                    node,
+                    node.withPatience(Duration.ZERO).withTimeout(PROBE_TIMEOUT).get(STATUS, JsonNode.class))));
             return best(probes, nodes.size());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
