@@ -19,6 +19,8 @@ final class RelayChoice implements Leaders {
     private static final int LOGS_PER_RELAY = 2;
     /** Longer than an election. A log that cannot elect must not take its whole block with it. */
     private static final long LEADERLESS_MS = 2_000;
+    /** Finding a leader for the first time takes new connections, and impatience would add to a rush of them. */
+    private static final long UNSEEN_MS = 15_000;
 
     private final int firstChoice;
     private final IntSupplier logs;
@@ -29,6 +31,7 @@ final class RelayChoice implements Leaders {
 
     private static final class Block {
         int passedOver;
+        long patienceMs = UNSEEN_MS;
 
         @Nullable
         Long leaderlessSinceMs;
@@ -52,10 +55,12 @@ final class RelayChoice implements Leaders {
         int place = (firstChoice % relays * LOGS_PER_RELAY + block.passedOver) % Math.min(blockLogs, count - first);
         String relay = leaders.leader(GroupId.partition(first + place));
         if (relay != null) {
+            block.patienceMs = LEADERLESS_MS;
             block.leaderlessSinceMs = null;
         } else if (block.leaderlessSinceMs == null) {
             block.leaderlessSinceMs = nowMs.getAsLong();
-        } else if (nowMs.getAsLong() - block.leaderlessSinceMs >= LEADERLESS_MS) {
+        } else if (nowMs.getAsLong() - block.leaderlessSinceMs >= block.patienceMs) {
+            block.patienceMs = UNSEEN_MS;
             block.passedOver++;
             block.leaderlessSinceMs = null;
         }
