@@ -120,7 +120,7 @@ public final class Node implements AutoCloseable {
         watcher.every(1000, gauge::look);
         WarmUp warmUp = new WarmUp();
         Supplier<Vitals> vitals = () -> new Vitals(
-                disk.isLow(),
+                disk.report(),
                 memory.state(),
                 memory.remembered(),
                 gauge.strain(),
