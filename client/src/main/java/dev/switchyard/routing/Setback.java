@@ -5,9 +5,9 @@ import dev.switchyard.transport.RpcException;
 
 /** Why some events got no verdicts. */
 record Setback(Kind kind, String message) {
-    static final Setback NO_LEADER = new Setback(Kind.NOT_TAKEN, "its partition has no leader that can be reached");
+    static final Setback NO_LEADER = new Setback(Kind.NOT_TAKEN, "its log has no leader that can be reached");
     static final Setback OVERLOADED = new Setback(Kind.OVERLOADED, "the cluster is overloaded");
-    static final Setback UNCONFIRMED = new Setback(Kind.IN_DOUBT, "its partition's leader did not confirm it");
+    static final Setback UNCONFIRMED = new Setback(Kind.IN_DOUBT, "its log's leader did not confirm it");
     static final Setback STALLED =
             new Setback(Kind.NOT_TAKEN, "its log has stopped answering, and other events needed the client's memory");
     static final Setback CLOSED = new Setback(Kind.NOT_TAKEN, "the sender was closed before it had a verdict");
