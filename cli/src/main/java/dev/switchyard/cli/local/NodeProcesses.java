@@ -30,7 +30,6 @@ import java.util.stream.Collectors;
  * pid is not mistaken for it, and it is found even if its starter died before recording it.
  */
 final class NodeProcesses {
-    private static final String JVM_OPTIONS = "/node-jvm.options";
     private static final long MAX_HEAP_MIB = 4096;
     private static final long MIN_HEAP_MIB = 256;
     private static final double SHARE_OF_MEMORY_FOR_HEAPS = 0.35;
@@ -68,7 +67,10 @@ final class NodeProcesses {
                 "setsid",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 mark + name));
-        command.addAll(standardOptions());
+        command.addAll(optionsIn("/node-jvm.options"));
+        if (Runtime.version().feature() == 17) {
+            command.addAll(optionsIn("/node-jvm-17.options"));
+        }
         command.add("-Xmx" + heapMib(nodes) + "m");
         command.add("-D" + IdentityRoom.NEIGHBOURS_PROPERTY + "=" + nodes);
         command.addAll(words(System.getenv().getOrDefault("SWITCHYARD_JAVA_OPTS", "")));
@@ -140,8 +142,8 @@ final class NodeProcesses {
                 cpuMs.values().stream().mapToLong(Long::longValue).sum());
     }
 
-    private static List<String> standardOptions() throws IOException {
-        try (InputStream file = Objects.requireNonNull(NodeProcesses.class.getResourceAsStream(JVM_OPTIONS))) {
+    private static List<String> optionsIn(String resource) throws IOException {
+        try (InputStream file = Objects.requireNonNull(NodeProcesses.class.getResourceAsStream(resource))) {
             return words(new String(file.readAllBytes(), UTF_8).replaceAll("(?m)^#.*", ""));
         }
     }
