@@ -9,7 +9,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
  * Maps a tenant to its bucket, an event to its partition, and a partition to the log that carries it. A log is numbered
  * as its first partition. All three mappings are part of the stored format.
  *
- * @param stride how many partitions apart a tenant's ways are. Splits leave it as it was at the founding.
+ * @param stride how many partitions apart a tenant's ways are. While it is a multiple of the logs, they lie in one.
  */
 public record Partitioner(int partitions, int logs, int spread, int stride) {
     public static final int BUCKETS = 4096;
@@ -18,8 +18,8 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
     public Partitioner {
         if (spread < 1
                 || stride < 1
-                || stride > logs
-                || spread > logs
+                || logs < 1
+                || (long) spread * stride > partitions
                 || logs > partitions
                 || partitions > Settings.MAX_PARTITIONS) {
             throw new MalformedException(
@@ -61,9 +61,13 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
         return shift(event.array(), event.idOffset(), event.idLength());
     }
 
-    /** @param id as {@link EventFormat} spells it, without its length */
+    /**
+     * It holds for this number of logs only: while all ways lie in one log, it spares the hash.
+     *
+     * @param id as {@link EventFormat} spells it, without its length
+     */
     public int shift(byte[] id, int offset, int length) {
-        if (spread == 1) {
+        if (spread == 1 || (stride % logs == 0 && partitions % logs == 0)) {
             return 0;
         }
         long idHash = HASH.hashBytesToLong(id, offset, length);

@@ -8,10 +8,11 @@ import java.util.stream.IntStream;
  *
  * @param windowsS the window sizes, smallest first, each a multiple of the one before
  * @param partitions the units of routing. They cost nothing, and bound how many logs the cluster can have.
- * @param spread over how many logs one tenant's events are spread
+ * @param spread over how many partitions one tenant's events are spread. They may share a log until logs split.
  * @param flushS how often workers commit open windows, which bounds their replay after a failure
  * @param ledgerShards how many groups share the ledger's rows; with 1, the ledger's own group holds them
  * @param logs how many replicated logs carry the partitions at first. They double as nodes join.
+ * @param stride how far apart a tenant's partitions are
  */
 public record Settings(
         List<Long> windowsS,
@@ -22,7 +23,8 @@ public record Settings(
         int spread,
         long flushS,
         int ledgerShards,
-        int logs) {
+        int logs,
+        int stride) {
     public static final int MAX_PARTITIONS = 4096;
     /** Spreading multiplies names and rows, and pays only once a large tenant would outweigh many logs' share. */
     private static final int LOGS_PER_WAY = 12;
@@ -48,12 +50,28 @@ public record Settings(
         require(partitions >= 1 && partitions <= MAX_PARTITIONS, "partitions must be 1 to " + MAX_PARTITIONS);
         logs = logs == 0 ? partitions : logs; // Up to release 0.2, each partition was a log.
         require(logs >= 1 && logs <= partitions, "logs must be 1 to the number of partitions");
-        require(spread >= 1 && spread <= logs, "spread must be 1 to the number of logs");
+        require(spread >= 1 && (stride != 0 || spread <= logs), "spread must be 1 to the number of logs");
+        stride = stride == 0 ? logs / spread : stride; // Absent from what release 0.2 stored.
+        require(stride >= 1 && (long) spread * stride <= partitions, "a tenant's partitions must differ");
         require(flushS >= 1, "the flush interval must be at least 1s");
         ledgerShards = ledgerShards == 0 ? 1 : ledgerShards; // Absent from what release 0.1.0 stored.
         require(
-                ledgerShards >= 1 && keepsTenantsWhole(ledgerShards, partitions, logs, spread),
+                ledgerShards >= 1 && keepsTenantsWhole(ledgerShards, partitions, logs, stride),
                 "the number of ledger shards must divide partitions, logs and logs / spread");
+    }
+
+    /** With a tenant's partitions in different logs from the start. */
+    public Settings(
+            List<Long> windowsS,
+            long latenessS,
+            long maxFutureS,
+            long graceS,
+            int partitions,
+            int spread,
+            long flushS,
+            int ledgerShards,
+            int logs) {
+        this(windowsS, latenessS, maxFutureS, graceS, partitions, spread, flushS, ledgerShards, logs, 0);
     }
 
     /** With one partition a log. */
@@ -72,20 +90,28 @@ public record Settings(
     /** With one partition a log, and the default number of ledger shards. */
     public Settings(
             List<Long> windowsS, long latenessS, long maxFutureS, long graceS, int logs, int spread, long flushS) {
-        this(windowsS, latenessS, maxFutureS, graceS, logs, spread, flushS, defaultShards(logs, logs, spread));
+        this(
+                windowsS,
+                latenessS,
+                maxFutureS,
+                graceS,
+                logs,
+                spread,
+                flushS,
+                defaultShards(logs, logs, logs / Math.max(1, spread)));
     }
 
-    private static int defaultShards(int partitions, int logs, int spread) {
-        int shards = logs <= MAX_UNSHARDED_LOGS || spread < 1 ? 1 : logs / LOGS_PER_SHARD;
-        while (shards > 1 && !keepsTenantsWhole(shards, partitions, logs, spread)) {
+    private static int defaultShards(int partitions, int logs, int stride) {
+        int shards = logs <= MAX_UNSHARDED_LOGS ? 1 : logs / LOGS_PER_SHARD;
+        while (shards > 1 && !keepsTenantsWhole(shards, partitions, logs, stride)) {
             shards--;
         }
         return shards;
     }
 
     /** Then every log that {@link Partitioner} gives a bucket has that bucket's remainder. */
-    private static boolean keepsTenantsWhole(int shards, int partitions, int logs, int spread) {
-        return partitions % shards == 0 && logs % shards == 0 && logs / spread % shards == 0;
+    private static boolean keepsTenantsWhole(int shards, int partitions, int logs, int stride) {
+        return partitions % shards == 0 && logs % shards == 0 && stride % shards == 0;
     }
 
     /** With one partition a log, and the default spread, flush interval and number of ledger shards. */
@@ -97,25 +123,43 @@ public record Settings(
 
     /** On the same logs, with the default number of ledger shards. */
     public Settings withPartitions(int count) {
-        return with(count, spread, defaultShards(count, logs, spread));
+        return with(count, spread, stride, defaultShards(count, logs, stride));
     }
 
     /** With the default number of ledger shards for that spread. */
     public Settings withSpread(int ways) {
-        return with(partitions, ways, defaultShards(partitions, logs, ways));
+        require(ways >= 1 && ways <= logs, "spread must be 1 to the number of logs");
+        return withSpread(ways, logs / ways);
+    }
+
+    /** With the default number of ledger shards. Ways that are a multiple of the logs apart lie in one log. */
+    public Settings withSpread(int ways, int partitionsApart) {
+        return with(partitions, ways, partitionsApart, defaultShards(partitions, logs, partitionsApart));
+    }
+
+    /**
+     * Gives each tenant the partitions that it would have in a large cluster, so that splits spread it as far as a
+     * founding at that size would. Unchanged if there are too few partitions to grow so far.
+     */
+    public Settings withSpreadThatGrows() {
+        int apart = logs < 3 * LOGS_PER_WAY ? logs / spread : logs / MAX_DEFAULT_SPREAD;
+        while (2 * apart <= LOGS_PER_WAY) {
+            apart *= 2;
+        }
+        return MAX_DEFAULT_SPREAD * apart <= partitions ? withSpread(MAX_DEFAULT_SPREAD, apart) : this;
     }
 
     public Settings withLedgerShards(int shards) {
         require(shards >= 1, "the ledger needs at least 1 shard");
-        return with(partitions, spread, shards);
+        return with(partitions, spread, stride, shards);
     }
 
-    private Settings with(int partitionCount, int ways, int shards) {
-        return new Settings(windowsS, latenessS, maxFutureS, graceS, partitionCount, ways, flushS, shards, logs);
+    private Settings with(int partitionCount, int ways, int apart, int shards) {
+        return new Settings(windowsS, latenessS, maxFutureS, graceS, partitionCount, ways, flushS, shards, logs, apart);
     }
 
     public Partitioner partitioner() {
-        return new Partitioner(partitions, logs, spread);
+        return new Partitioner(partitions, logs, spread, stride);
     }
 
     /** The group that holds the rows of a log, or of a bucket. */

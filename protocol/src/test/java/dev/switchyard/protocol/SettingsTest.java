@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,10 +37,50 @@ class SettingsTest {
 
     @Test
     void aClusterOfAnEarlierReleaseKeepsOneLogForEachPartition() {
-        var stored = Json.MAPPER.valueToTree(settings(200)).withObject("").without("logs");
+        var stored = Json.MAPPER.valueToTree(settings(200)).withObject("").without(List.of("logs", "stride"));
         Partitioner partitioner =
                 Json.decode(Json.encode(stored), Settings.class).partitioner();
         assertThat(partitioner.log(4095, 150)).isEqualTo((4095 + 150) % 200);
+    }
+
+    @Test
+    void aTenantOfAnEarlierReleaseKeepsItsPartitions() {
+        var stored = Json.MAPPER.valueToTree(settings(200)).withObject("").without(List.of("logs", "stride"));
+        assertThat(Json.decode(Json.encode(stored), Settings.class).partitioner())
+                .isEqualTo(new Partitioner(200, 200, 4, 50));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3, 3, 1",
+        "3, 12, 1",
+        "3, 24, 2",
+        "3, 48, 4",
+        "3, 192, 4",
+        "5, 40, 4",
+        "12, 12, 1",
+        "24, 24, 2",
+        "48, 48, 4"
+    })
+    void splitsSpreadATenantAsAFoundingAtThatSizeWould(int foundedLogs, int logs, int ways) {
+        Partitioner partitioner = growing(foundedLogs).withLogs(logs);
+        assertThat(IntStream.range(0, 200)
+                        .map(id -> logOf(partitioner, 4095, id))
+                        .distinct())
+                .hasSize(ways);
+    }
+
+    @Test
+    void aSplitLeavesAnIdentityInItsLogOrInTheOneThatInheritsFromIt() {
+        for (int founded = 3; founded <= 50; founded++) {
+            for (int logs = founded; logs < 64 * founded; logs *= 2) {
+                Partitioner before = growing(founded).withLogs(logs);
+                for (int id = 0; id < 100; id++) {
+                    assertThat(logOf(before.withLogs(2 * logs), 41 * id, id) % logs)
+                            .isEqualTo(logOf(before, 41 * id, id));
+                }
+            }
+        }
     }
 
     @Test
@@ -51,6 +92,14 @@ class SettingsTest {
     void aLargeClusterThatWasFoundedWithoutShardsKeepsOneLedger() {
         var stored = Json.MAPPER.valueToTree(settings(400)).withObject("").without("ledger_shards");
         assertThat(Json.decode(Json.encode(stored), Settings.class).ledgerOf(7)).isEqualTo(GroupId.LEDGER);
+    }
+
+    private static Partitioner growing(int logs) {
+        return settings(logs).withPartitions(64 * logs).withSpreadThatGrows().partitioner();
+    }
+
+    private static int logOf(Partitioner partitioner, int bucket, int id) {
+        return partitioner.log(bucket, partitioner.shift(new byte[] {(byte) id}, 0, 1));
     }
 
     private static Settings settings(int partitions) {

@@ -18,10 +18,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Three nodes become six, and their three logs six too. */
+/** Three nodes become six, and their three logs six too. That spreads each tenant from one log over two. */
 @Tag("long")
 class GrowthTest {
-    private static final Settings SETTINGS = TestCluster.SMALL.withPartitions(192);
+    private static final Settings SETTINGS =
+            TestCluster.SMALL.withPartitions(192).withSpread(4, 3);
 
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.of(3, SETTINGS, Retention.defaults(SETTINGS), false);

@@ -85,14 +85,14 @@ final class ClusterMetrics {
                     .count();
             gauge(
                     "worker_lag_seconds",
-                    "How far a version's slowest partition is behind log time.",
+                    "How far a version's slowest log is behind log time.",
                     (double) lane.lagS(),
                     labels);
             gauge("worker_busy_ratio", "The load of a version's busiest worker, 0 to 1.", lane.busyShare(), labels);
             gauge("worker_crashes", "Crashes and hangs of a version's present build.", lane.crashes(), labels);
             gauge(
                     "worker_stuck_partitions",
-                    "Partitions with an event that a version cannot get past.",
+                    "Logs with an event that a version cannot get past.",
                     (double) stuck,
                     labels);
         }
@@ -154,7 +154,7 @@ final class ClusterMetrics {
                 version));
         gauge("ledger_memory_bytes", "What unsealed windows take of the heap of the ledger's leader.", (double)
                 ledger.memory().bytes());
-        gauge("ledger_memory_limit_bytes", "Past this, workers wait for the slowest partition.", (double)
+        gauge("ledger_memory_limit_bytes", "Past this, workers wait for the slowest log.", (double)
                 ledger.memory().limitBytes());
         counter("ledger_ignored_commits", "Repeated commits, which are harmless.", ledger.ignoredCommits());
         counter(

@@ -235,7 +235,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     }
 
     private PartitionMachine machine(int partition) {
-        return Objects.requireNonNull(machines.get(partition), "the partition has moved");
+        return Objects.requireNonNull(machines.get(partition), "the log has moved");
     }
 
     public int replicas() {

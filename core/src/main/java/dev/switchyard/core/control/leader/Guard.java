@@ -175,7 +175,7 @@ final class Guard {
         }
         return lasted("behind " + place + ready, lagS, nowMs) < (ready ? BEHIND_FOR_MS : UNREADY_FOR_MS)
                 ? Optional.empty()
-                : Optional.of("%s is too slow: it is %ds behind %s in partition %d on %s, and is not catching up"
+                : Optional.of("%s is too slow: it is %ds behind %s in log %d on %s, and is not catching up"
                         .formatted(lane, lagS, ramp.from(), partition, lead.node()));
     }
 

@@ -230,7 +230,7 @@ public record StatusReport(
     }
 
     private static String ledgerFull(LedgerSummary.Memory memory) {
-        return "Unsealed windows take %d MiB of the ledger's memory, over its limit of %d MiB, so all workers wait for the slowest partition. Events are still accepted, and will be counted once that is freed."
+        return "Unsealed windows take %d MiB of the ledger's memory, over its limit of %d MiB, so all workers wait for the slowest log. Events are still accepted, and will be counted once that is freed."
                 .formatted(memory.bytes() >> 20, memory.limitBytes() >> 20);
     }
 
