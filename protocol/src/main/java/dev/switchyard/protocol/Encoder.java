@@ -80,12 +80,25 @@ public final class Encoder {
         return this;
     }
 
+    /** As {@link #putRaw}, but quicker for a short text. */
+    public Encoder putWords(byte[] source, int offset, int length) {
+        reserve(length + 2 * Long.BYTES);
+        Words.copy(source, offset, array, size, length);
+        size += length;
+        return this;
+    }
+
     public Encoder putRaw(Bytes bytes) {
         return putRaw(bytes.array(), bytes.offset(), bytes.length());
     }
 
     public Encoder putBytes(byte[] source, int offset, int length) {
-        return (length < 0x80 ? putByte(length) : putVarint(length)).putRaw(source, offset, length);
+        return putLength(length).putRaw(source, offset, length);
+    }
+
+    /** A varint that is mostly one byte. */
+    public Encoder putLength(int length) {
+        return length < 0x80 ? putByte(length) : putVarint(length);
     }
 
     public Encoder putBytes(Bytes bytes) {

@@ -39,9 +39,13 @@ public final class Words {
 
     /** How many of a word's bytes are digits, before the first that is not. */
     public static int leadingDigits(long word) {
+        return first(nonDigits(word));
+    }
+
+    /** Sets the high bit of each byte that is no digit. A byte outside ASCII may also mark the one after it. */
+    public static long nonDigits(long word) {
         long values = word ^ (ONES * '0');
-        // A byte over 9 gets its high bit. A carry can mark only later bytes.
-        return first((values | (values + ONES * 0x76)) & HIGH_BITS);
+        return (values | (values + ONES * 0x76)) & HIGH_BITS;
     }
 
     /** The number that a word's first 1 to 8 bytes spell, which must be digits. */
@@ -50,6 +54,16 @@ public final class Words {
         long pairs = (values * 10 + (values >>> 8)) & 0x00FF00FF00FF00FFL;
         long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
         return (int) (quads * 10_000 + (quads >>> 32));
+    }
+
+    /** Copies a text, and up to 16 bytes after it, for which the target must have room. */
+    public static void copy(byte[] from, int offset, byte[] to, int at, int length) {
+        if (length > 2 * Long.BYTES || offset > from.length - 2 * Long.BYTES) {
+            System.arraycopy(from, offset, to, at, length);
+        } else {
+            Encoder.putFixedAt(to, at, Decoder.fixedAt(from, offset));
+            Encoder.putFixedAt(to, at + Long.BYTES, Decoder.fixedAt(from, offset + Long.BYTES));
+        }
     }
 
     public static boolean isAscii(byte[] array, int offset, int length) {

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a run of {@link EventBlock}s that share their numbering. It checks each name once, when it first meets it. */
 public final class BlockWriter {
-    private static final int PREFETCH = 256;
     private static final int[] FIRST = {0};
 
     private final Numbering series = new Numbering();
@@ -39,52 +38,44 @@ public final class BlockWriter {
 
     /** Finds each event's bucket, or that it is invalid. Names of events that are never added stay defined, harmlessly. */
     public void number(ScannedRun run) {
-        for (int from = 0; from < run.count(); from += PREFETCH) {
-            int until = Math.min(run.count(), from + PREFETCH);
-            series.prefetch(run.seriesHashes, from, until);
-            for (int event = from; event < until; event++) {
-                if (run.buckets[event] != ScannedRun.INVALID) {
-                    number(run, event);
-                }
+        int[] missed = run.missed;
+        for (int i = 0, count = series.findAtHome(run.seriesHashes, run.series, missed); i < count; i++) {
+            int event = missed[i];
+            int found = series.find(run.seriesHashes.high(event), run.seriesHashes.low(event));
+            run.series[event] = found != Numbering.ABSENT ? found : defineSeries(run, event);
+        }
+        for (int i = 0, count = sources.findAtHome(run.sourceHashes, run.sources, missed); i < count; i++) {
+            int event = missed[i];
+            int found = sources.find(run.sourceHashes.high(event), run.sourceHashes.low(event));
+            run.sources[event] = found != Numbering.ABSENT ? found : defineSource(run, event);
+        }
+        for (int event = 0; event < run.count(); event++) {
+            int found = run.series[event];
+            if (found != Numbering.ABSENT) {
+                run.series[event] = found & EventBlock.NUMBER_MASK;
+                run.buckets[event] |= found >>> 20; // An invalid one has every bit set already.
             }
         }
     }
 
-    private void number(ScannedRun run, int event) {
-        long found = series.find(run.seriesHashes.high(event), run.seriesHashes.low(event));
-        long source = sources.find(run.sourceHashes.high(event), run.sourceHashes.low(event));
-        if (found == Numbering.ABSENT || source == Numbering.ABSENT) {
-            EventReader names = run.reread(event);
-            if (!names.hasValidNames()) {
-                run.buckets[event] = ScannedRun.INVALID;
-                return;
-            }
-            if (found == Numbering.ABSENT
-                    && limit != null
-                    && !limit.admits(names, run.seriesHashes.high(event), run.seriesHashes.low(event))) {
-                run.series[event] = Numbering.ABSENT;
-                run.buckets[event] = names.bucket();
-                return;
-            }
-            found = found != Numbering.ABSENT ? found : defineSeries(run, event, names);
-            source = source != Numbering.ABSENT ? source : defineSource(run, event, names);
+    private int defineSeries(ScannedRun run, int event) {
+        EventReader names = validNames(run, event);
+        if (names == null) {
+            return Numbering.ABSENT;
         }
-        run.series[event] = (int) found & EventBlock.NUMBER_MASK;
-        run.sources[event] = (int) source;
-        run.buckets[event] = (int) (found >>> 20);
+        long high = run.seriesHashes.high(event);
+        long low = run.seriesHashes.low(event);
+        run.buckets[event] = names.bucket();
+        return limit == null || limit.admits(names, high, low)
+                ? series.define(high, low, run.array, names.keyOffset(), names.seriesLength(), run.buckets[event])
+                : Numbering.ABSENT;
     }
 
-    private long defineSeries(ScannedRun run, int event, EventReader names) {
-        return series.define(
-                run.seriesHashes.high(event),
-                run.seriesHashes.low(event),
-                run.array,
-                names.keyOffset(),
-                names.seriesLength(),
-                names.bucket());
-    }
-
-    private long defineSource(ScannedRun run, int event, EventReader names) {
+    private int defineSource(ScannedRun run, int event) {
+        EventReader names = run.isHeldBack(event) ? null : validNames(run, event);
+        if (names == null) {
+            return Numbering.ABSENT;
+        }
         return sources.define(
                 run.sourceHashes.high(event),
                 run.sourceHashes.low(event),
@@ -92,6 +83,16 @@ public final class BlockWriter {
                 names.sourceKeyOffset(),
                 names.sourceKeyLength(),
                 0);
+    }
+
+    /** Null if the event is invalid, which it then marks. */
+    private static @Nullable EventReader validNames(ScannedRun run, int event) {
+        EventReader names = run.reread(event);
+        if (run.buckets[event] != ScannedRun.INVALID && names.hasValidNames()) {
+            return names;
+        }
+        run.buckets[event] = ScannedRun.INVALID;
+        return null;
     }
 
     /** Appends some valid events of the run that this writer has just numbered. */

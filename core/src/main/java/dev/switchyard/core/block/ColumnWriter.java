@@ -37,24 +37,55 @@ final class ColumnWriter {
     private final Encoder wideAmounts = new Encoder();
     private final Encoder ids = new Encoder();
     private final Encoder out = new Encoder();
+    private long[] gathered = {};
     private long timeUnitNanos = 1_000_000;
 
     /** A column at a time, so that each loop is short and its branches always go one way. */
     void add(ScannedRun run, int[] chosen, int count) {
-        series.addAll(run.series, chosen, count);
-        sources.addAll(run.sources, chosen, count);
-        idLengths.addAll(run.storedIdLengths, chosen, count);
-        scales.addAll(run.scales, chosen, count);
-        long[] timesNanos = run.timesNanos();
-        for (int i = 0; i < count; i++) {
-            int event = chosen[i];
-            addTime(timesNanos[event]);
-            digits.add(run.scales[event] == WIDE ? placeWide(run.reread(event).value()) : run.digits[event]);
-            ids.putRaw(run.array, run.ids.idOffsets[event], run.ids.idLengths[event]);
+        if (gathered.length < Math.min(count, RestWriter.MAX_BATCH)) {
+            gathered = new long[Math.min(2 * count, RestWriter.MAX_BATCH)];
         }
+        for (int from = 0; from < count; from += gathered.length) {
+            int events = Math.min(gathered.length, count - from);
+            series.addAll(gather(run.series, chosen, from, events), events);
+            sources.addAll(gather(run.sources, chosen, from, events), events);
+            idLengths.addAll(gather(run.storedIdLengths, chosen, from, events), events);
+            scales.addAll(gather(run.scales, chosen, from, events), events);
+            addTimes(run.timesNanos(), chosen, from, events);
+            addDigits(run, chosen, from, events);
+            addIds(run, chosen, from, events);
+            rests.add(run, chosen, from, events);
+        }
+    }
+
+    private long[] gather(int[] column, int[] chosen, int from, int count) {
+        long[] into = gathered;
         for (int i = 0; i < count; i++) {
-            int event = chosen[i];
-            rests.add(run.array, run.restOffsets[event], run.starts[event + 1] - run.restOffsets[event]);
+            into[i] = column[chosen[from + i]];
+        }
+        return into;
+    }
+
+    private void addTimes(long[] timesNanos, int[] chosen, int from, int count) {
+        long[] into = gathered;
+        for (int i = 0; i < count; i++) {
+            into[i] = noteUnit(timesNanos[chosen[from + i]]);
+        }
+        times.addAll(into, count);
+    }
+
+    private void addDigits(ScannedRun run, int[] chosen, int from, int count) {
+        long[] into = gathered;
+        for (int i = 0; i < count; i++) {
+            int event = chosen[from + i];
+            into[i] = run.scales[event] == WIDE ? placeWide(run.reread(event).value()) : run.digits[event];
+        }
+        digits.addAll(into, count);
+    }
+
+    private void addIds(ScannedRun run, int[] chosen, int from, int count) {
+        for (int i = from; i < from + count; i++) {
+            ids.putRaw(run.array, run.ids.idOffsets[chosen[i]], run.ids.idLengths[chosen[i]]);
         }
     }
 
@@ -64,10 +95,14 @@ final class ColumnWriter {
     }
 
     void addTime(long nanos) {
+        times.add(noteUnit(nanos));
+    }
+
+    private long noteUnit(long nanos) {
         if (nanos % 1_000_000 != 0) {
             timeUnitNanos = Math.min(timeUnitNanos, nanos % 1000 == 0 ? 1000 : 1);
         }
-        times.add(nanos);
+        return nanos;
     }
 
     void addAmount(Amount amount) {

@@ -40,38 +40,72 @@ final class FieldWriter {
         return kind == STRING || kind == JSON;
     }
 
-    /** Returns about how many bytes the value takes. */
-    int add(byte[] json, int from, int end, CommonWords words) {
-        byte first = json[from];
-        if (first >= '-' && first <= '9' && addDecimal(json, from, end)) {
-            return NUMBER_BYTES;
+    /** Room for the kinds and numbers of a batch, which all fields share. */
+    record Values(long[] kinds, long[] numbers) {
+        Values(int capacity) {
+            this(new long[capacity], new long[capacity]);
         }
-        if (newWords < MAX_NEW_WORDS && end - from <= CommonWords.MAX_WORD_BYTES) {
-            int known = words.size();
-            int word = words.number(json, from, end - from);
-            if (word != CommonWords.ABSENT) {
-                newWords += words.size() - known;
-                kinds.add(WORD);
-                numbers.add(word);
-                return NUMBER_BYTES;
+
+        private void set(int row, long kind, long number) {
+            kinds[row] = kind;
+            numbers[row] = number;
+        }
+    }
+
+    /** Adds one field of some of a batch's events, and returns about how many bytes that takes. */
+    int addAll(RestBatch batch, int field, int[] events, int count, CommonWords words, Values found) {
+        byte[] json = batch.json;
+        int[] starts = batch.valueStarts(field);
+        int[] ends = batch.valueEnds(field);
+        int textBytes = texts.size();
+        for (int row = 0; row < count; row++) {
+            int from = starts[events[row]];
+            int end = ends[events[row]];
+            byte first = json[from];
+            if (!(first >= '-' && first <= '9' && readDecimal(json, from, end, found, row))
+                    && !(newWords < MAX_NEW_WORDS && readWord(json, from, end, words, found, row))) {
+                int quote = first == '"' ? 1 : 0;
+                int length = end - from - 2 * quote;
+                keepText(json, from + quote, length);
+                found.set(row, quote == 1 ? STRING : JSON, length);
             }
         }
-        return first == '"' ? addText(STRING, json, from + 1, end - from - 2) : addText(JSON, json, from, end - from);
+        kinds.addAll(found.kinds, count);
+        numbers.addAll(found.numbers, count);
+        return NUMBER_BYTES * count + texts.size() - textBytes;
+    }
+
+    /** Adds one value as text, and returns about how many bytes that takes. */
+    int addJson(byte[] json, int from, int length) {
+        keepText(json, from, length);
+        kinds.add(JSON);
+        numbers.add(length);
+        return NUMBER_BYTES + length;
+    }
+
+    private boolean readWord(byte[] json, int from, int end, CommonWords words, Values into, int row) {
+        if (end - from > CommonWords.MAX_WORD_BYTES) {
+            return false;
+        }
+        int known = words.size();
+        int word = words.number(json, from, end - from);
+        newWords += words.size() - known;
+        into.set(row, WORD, word);
+        return word != CommonWords.ABSENT;
     }
 
     /** Takes only a number that is spelled as its digits and scale would be. */
-    private boolean addDecimal(byte[] json, int from, int end) {
+    private static boolean readDecimal(byte[] json, int from, int end, Values into, int row) {
         long word = Words.at(json, from);
         int length = end - from;
-        if (length <= Words.leadingDigits(word) && (length == 1 || json[from] != '0')) {
-            kinds.add(DECIMAL);
-            numbers.add(Words.number(word, length));
+        if (length <= Words.leadingDigits(word) && (json[from] != '0' || length == 1)) {
+            into.set(row, DECIMAL, Words.number(word, length));
             return true;
         }
-        return length <= MAX_DECIMAL_BYTES && addLongDecimal(json, from, end);
+        return length <= MAX_DECIMAL_BYTES && readLongDecimal(json, from, end, into, row);
     }
 
-    private boolean addLongDecimal(byte[] json, int from, int end) {
+    private static boolean readLongDecimal(byte[] json, int from, int end, Values into, int row) {
         int start = json[from] == '-' ? from + 1 : from;
         int point = end;
         long digits = 0;
@@ -87,22 +121,18 @@ final class FieldWriter {
         if (point == start || (json[start] == '0' && point > start + 1) || (start > from && digits == 0)) {
             return false;
         }
-        kinds.add(DECIMAL + Math.max(0L, end - point - 1L));
-        numbers.add(start > from ? -digits : digits);
+        into.set(row, DECIMAL + Math.max(0L, end - point - 1L), start > from ? -digits : digits);
         return true;
     }
 
-    int addText(int kind, byte[] json, int from, int length) {
+    private void keepText(byte[] json, int from, int length) {
         if (!hasText) {
             hasText = true;
             prefixLength = length;
         } else if (length < prefixLength || !Words.same(json, from, texts.array(), 0, prefixLength)) {
             prefixLength = Arrays.mismatch(json, from, from + length, texts.array(), 0, prefixLength);
         }
-        kinds.add(kind);
-        numbers.add(length);
-        texts.putRaw(json, from, length);
-        return NUMBER_BYTES + length;
+        texts.putWords(json, from, length);
     }
 
     /** Empties the field. */
@@ -127,7 +157,7 @@ final class FieldWriter {
         for (int row = 0; row < kinds.size(); row++) {
             if (isText(kinds.get(row))) {
                 int length = (int) numbers.get(row);
-                out.putRaw(texts.array(), from + prefixLength, length - prefixLength);
+                out.putWords(texts.array(), from + prefixLength, length - prefixLength);
                 from += length;
             }
         }

@@ -21,25 +21,47 @@ final class Numbering {
     private int size;
     private long textBytes;
 
-    /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
+    /** Keeps the compiler from dropping the loads that only fetch slots. */
     long touched;
+
     /** The note shifted left by 20, plus the number; or {@link #ABSENT}. */
-    long find(long high, long low) {
+    int find(long high, long low) {
         long entry = slots[slot(high, check(low)) + 1];
-        return entry == 0 ? ABSENT : entry & ~CHECK;
+        return entry == 0 ? ABSENT : (int) entry;
     }
 
-    /** Loads these names' slots together, so that their cache misses overlap. */
-    void prefetch(Fingerprints names, int from, int until) {
+    /**
+     * As {@link #find}, for the names that lie in the first slot that they could. It has no branch, so cache misses overlap.
+     *
+     * @param others gets the places of the rest, for which {@code found} means nothing
+     * @return how many those are
+     */
+    int findAtHome(Fingerprints names, int[] found, int[] others) {
+        long[] table = slots;
+        int mask = table.length - 2;
+        int missed = 0;
+        for (int i = 0; i < names.size(); i++) {
+            found[i] = (int) names.high(i) & mask;
+        }
         long sum = 0;
-        for (int i = from; i < until; i++) {
-            sum += slots[(int) names.high(i) & (slots.length - 2)];
+        for (int i = 0; i < names.size(); i++) {
+            sum += table[found[i]];
         }
         touched = sum;
+        for (int i = 0; i < names.size(); i++) {
+            long high = names.high(i);
+            int slot = (int) high & mask;
+            long entry = table[slot + 1];
+            long difference = (table[slot] ^ high) | ((entry & CHECK) ^ check(names.low(i)));
+            found[i] = (int) entry;
+            others[missed] = i;
+            missed += (int) ((difference | -difference) >>> 63);
+        }
+        return missed;
     }
 
     /** Numbers a name that {@link #find} has missed, and returns what it will find from now on. */
-    long define(long high, long low, byte[] name, int offset, int length, int note) {
+    int define(long high, long low, byte[] name, int offset, int length, int note) {
         long found = (long) note << 20 | size;
         put(high, check(low) | found);
         defined.putRaw(name, offset, length);
@@ -53,7 +75,7 @@ final class Numbering {
                 }
             }
         }
-        return found;
+        return (int) found;
     }
 
     private void put(long hash, long entry) {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class RestWriter {
+    /** So many rests stay in the fastest cache. */
+    static final int MAX_BATCH = 128;
+
     private static final int MAX_SHAPES = 1024;
     private static final int MAX_SHAPE_BYTES = 4096;
     /** Of all shapes together, since each has buffers. */
@@ -30,7 +33,11 @@ final class RestWriter {
     private static final int MAX_RECENT = 16;
 
     private final NumberColumn numbers = new NumberColumn();
-    private final Shape whole = new Shape(Shape.WHOLE, Bytes.of(new byte[] {Shape.HOLE}));
+
+    /** By number. */
+    private final List<Shape> shapes = new ArrayList<>(List.of(
+            new Shape(Shape.NONE, Bytes.EMPTY), new Shape(Shape.WHOLE, Bytes.of(new byte[] {Shape.HOLE}))));
+
     private final List<Shape> recent = new ArrayList<>();
     private final Map<String, Shape> byText = new HashMap<>();
     private final Encoder defined = new Encoder();
@@ -43,54 +50,142 @@ final class RestWriter {
     private int fields;
     private int bytes;
 
-    void add(byte[] json, int from, int length) {
-        Shape shape = length == 0 ? null : shapeOf(json, from, from + length);
-        if (shape == null) {
-            addWhole(json, from, length);
-            return;
+    // The batch being added. They grow with it, since most writers of parked events see few.
+    private RestBatch batch = new RestBatch(0);
+    private int[] places = {};
+    private int[] unshaped = {};
+    private long[] shapeNumbers = {};
+    private FieldWriter.Values scratchValues = new FieldWriter.Values(0);
+    private final List<Shape> inBatch = new ArrayList<>();
+
+    /** Adds the rests of at most {@link #MAX_BATCH} events. */
+    void add(ScannedRun run, int[] chosen, int from, int count) {
+        if (places.length < count) {
+            int capacity = Math.min(MAX_BATCH, 2 * count);
+            batch = new RestBatch(capacity);
+            places = new int[capacity];
+            unshaped = new int[capacity];
+            shapeNumbers = new long[capacity];
+            scratchValues = new FieldWriter.Values(capacity);
         }
-        use(shape);
-        int[] bounds = spans.bounds;
-        for (int field = 0; field < shape.fields.length; field++) {
-            bytes += shape.fields[field].add(json, bounds[2 * field], bounds[2 * field + 1], words);
+        batch.json = run.array;
+        int left = 0;
+        for (int event = 0; event < count; event++) {
+            batch.starts[event] = run.restOffsets[chosen[from + event]];
+            batch.ends[event] = run.starts[chosen[from + event] + 1];
+            shapeNumbers[event] = Shape.NONE;
+            unshaped[left] = event;
+            left += (batch.starts[event] - batch.ends[event]) >>> 31;
         }
+        if (left > 0) {
+            cutEach(fitRecent(left));
+            addValues(count);
+        }
+        numbers.addAll(shapeNumbers, count);
     }
 
     /** Keeps the text as it is, and so defines nothing. */
     void addWhole(byte[] json, int from, int length) {
-        if (length == 0) {
-            numbers.add(Shape.NONE);
-        } else {
-            use(whole);
-            bytes += whole.fields[0].addText(FieldWriter.JSON, json, from, length);
+        numbers.add(length == 0 ? Shape.NONE : Shape.WHOLE);
+        if (length > 0) {
+            use(shapes.get(Shape.WHOLE), 1);
+            bytes += shapes.get(Shape.WHOLE).fields[0].addJson(json, from, length);
         }
     }
 
-    private void use(Shape shape) {
-        numbers.add(shape.number);
-        if (shape.rows++ == 0) {
+    private void use(Shape shape, int events) {
+        if (shape.rows == 0) {
             used.add(shape);
         }
+        shape.rows += events;
     }
 
-    /** A wrong shape mostly fails at its first key. The common ones drift to the front. */
-    private @Nullable Shape shapeOf(byte[] json, int from, int end) {
-        for (int i = 0; i < recent.size(); i++) {
+    /** A wrong shape mostly fails at its first key. The common ones drift to the front. Returns how many rests are left. */
+    private int fitRecent(int count) {
+        int left = count;
+        int fittedBefore = Integer.MAX_VALUE;
+        for (int i = 0; i < recent.size() && left > 0; i++) {
             Shape shape = recent.get(i);
-            if (shape.fits(json, from, end, spans.bounds)) {
-                if (i > 0) {
-                    Collections.swap(recent, i, i - 1);
-                }
-                return shape;
+            System.arraycopy(unshaped, 0, places, 0, left);
+            int fitted = shape.fit(batch, places, left);
+            for (int place = 0; place < fitted; place++) {
+                shapeNumbers[places[place]] = shape.number;
+            }
+            left = fitted == left ? 0 : fitted == 0 ? left : dropShaped(left);
+            if (fitted > fittedBefore) {
+                Collections.swap(recent, i, i - 1);
+            } else {
+                fittedBefore = fitted;
             }
         }
-        Shape shape = spans.cut(json, from, end) ? findOrDefine(json, from, end) : null;
-        if (shape != null && recent.size() == MAX_RECENT) {
-            recent.set(MAX_RECENT - 1, shape);
-        } else if (shape != null) {
-            recent.add(shape);
+        return left;
+    }
+
+    private int dropShaped(int count) {
+        int left = 0;
+        for (int i = 0; i < count; i++) {
+            int event = unshaped[i];
+            unshaped[left] = event;
+            left += (int) ((shapeNumbers[event] - 1) >>> 63); // One for NONE.
         }
-        return shape;
+        return left;
+    }
+
+    private void cutEach(int count) {
+        for (int i = 0; i < count; i++) {
+            int event = unshaped[i];
+            int from = batch.starts[event];
+            int end = batch.ends[event];
+            Shape shape = spans.cut(batch.json, from, end) ? findOrDefine(batch.json, from, end) : null;
+            if (shape == null) {
+                shapeNumbers[event] = Shape.WHOLE;
+                continue;
+            }
+            shapeNumbers[event] = shape.number;
+            batch.setValues(event, spans);
+            if (!recent.contains(shape)) {
+                recent.subList(Math.min(recent.size(), MAX_RECENT - 1), recent.size())
+                        .clear();
+                recent.add(shape);
+            }
+        }
+    }
+
+    /** Each shape's values are added in the order of their events, a field at a time. */
+    private void addValues(int count) {
+        for (int event = count - 1; event >= 0; event--) {
+            Shape shape = shapes.get((int) shapeNumbers[event]);
+            if (shape.firstInBatch == RestBatch.END) {
+                inBatch.add(shape);
+            }
+            batch.chain[event] = shape.firstInBatch;
+            shape.firstInBatch = event;
+        }
+        for (Shape shape : inBatch) {
+            int events = 0;
+            for (int event = shape.firstInBatch; event != RestBatch.END; event = batch.chain[event]) {
+                places[events++] = event;
+            }
+            shape.firstInBatch = RestBatch.END;
+            if (shape.number != Shape.NONE) {
+                use(shape, events);
+                addValues(shape, events);
+            }
+        }
+        inBatch.clear();
+    }
+
+    private void addValues(Shape shape, int events) {
+        if (shape.number == Shape.WHOLE) {
+            for (int i = 0; i < events; i++) {
+                int from = batch.starts[places[i]];
+                bytes += shape.fields[0].addJson(batch.json, from, batch.ends[places[i]] - from);
+            }
+            return;
+        }
+        for (int field = 0; field < shape.fields.length; field++) {
+            bytes += shape.fields[field].addAll(batch, field, places, events, words, scratchValues);
+        }
     }
 
     private @Nullable Shape findOrDefine(byte[] json, int from, int end) {
@@ -114,7 +209,8 @@ final class RestWriter {
     }
 
     private Shape define(String key, Bytes text) {
-        Shape shape = new Shape(Shape.FIRST_DEFINED + byText.size(), text);
+        Shape shape = new Shape(shapes.size(), text);
+        shapes.add(shape);
         byText.put(key, shape);
         defined.putBytes(text);
         fields += shape.fields.length;
@@ -158,6 +254,7 @@ final class RestWriter {
 
     void renumber() {
         recent.clear();
+        shapes.subList(Shape.FIRST_DEFINED, shapes.size()).clear();
         byText.clear();
         words.clear();
         fields = 0;

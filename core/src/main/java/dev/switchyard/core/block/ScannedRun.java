@@ -28,6 +28,7 @@ public final class ScannedRun {
     int[] buckets = {};
     int[] series = {};
     int[] sources = {};
+    int[] missed = {};
 
     private final IdentityKey key;
     private long[] timesNanos = {};
@@ -95,6 +96,7 @@ public final class ScannedRun {
         buckets = Arrays.copyOf(buckets, size);
         series = new int[size];
         sources = new int[size];
+        missed = new int[size];
     }
 
     public int count() {

@@ -25,6 +25,9 @@ final class Shape {
 
     final int number;
     final FieldWriter[] fields;
+    /** The events of the present batch that have it, as a chain through {@link RestBatch}. */
+    int firstInBatch = RestBatch.END;
+
     /** How many events of the present block have it. */
     int rows;
 
@@ -52,34 +55,57 @@ final class Shape {
         Arrays.setAll(fields, field -> new FieldWriter());
     }
 
-    /** Whether the JSON has this shape. If so, {@code bounds} has the start and the end of each of its values. */
-    boolean fits(byte[] json, int from, int end, int[] bounds) {
-        int at = from;
-        int start = 0;
-        for (int field = 0; ; field++) {
-            int length = ends[field] - start;
-            if (length > end - at || !hasPart(field, json, at, start, length)) {
-                return false;
-            }
-            at += length;
-            if (field == fields.length) {
-                return at == end;
-            }
-            bounds[2 * field] = at;
-            at = JsonSpans.valueEnd(json, at, end);
-            if (at < 0) {
-                return false;
-            }
-            bounds[2 * field + 1] = at;
-            start = ends[field] + 1;
+    /**
+     * Tries this shape on some rests at once, a field at a time. One rest's values can only be found one after another, but
+     * the processor overlaps those of different rests.
+     *
+     * @param events places in the batch. Those that have this shape are moved to the front, in order.
+     * @return how many have it. The batch then has the bounds of their values.
+     */
+    int fit(RestBatch batch, int[] events, int count) {
+        int fitting = count;
+        int[] starts = batch.starts;
+        for (int field = 0; field < fields.length && fitting > 0; field++) {
+            fitting = keepWithPart(field, batch, starts, events, fitting);
+            fitting = batch.findValues(field, starts, partLength(field), events, fitting);
+            starts = batch.valueEnds(field);
         }
+        fitting = keepWithPart(fields.length, batch, starts, events, fitting);
+        return batch.keepEnding(starts, partLength(fields.length), events, fitting);
     }
 
-    private boolean hasPart(int part, byte[] json, int at, int start, int length) {
-        long difference = ((Words.at(json, at) & heads[4 * part + 2]) ^ heads[4 * part])
-                | ((Words.at(json, at + Long.BYTES) & heads[4 * part + 3]) ^ heads[4 * part + 1]);
-        return difference == 0
-                && (length <= HEAD_BYTES
-                        || Words.same(json, at + HEAD_BYTES, text, start + HEAD_BYTES, length - HEAD_BYTES));
+    private int keepWithPart(int part, RestBatch batch, int[] starts, int[] events, int count) {
+        byte[] json = batch.json;
+        long first = heads[4 * part];
+        long second = heads[4 * part + 1];
+        long firstMask = heads[4 * part + 2];
+        long secondMask = heads[4 * part + 3];
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            int event = events[i];
+            int at = starts[event];
+            long difference = ((Words.at(json, at) & firstMask) ^ first)
+                    | ((Words.at(json, at + Long.BYTES) & secondMask) ^ second);
+            events[kept] = event;
+            kept += (int) (~(difference | -difference) >>> 63); // No branch, since shapes may be mixed at random.
+        }
+        return partLength(part) <= HEAD_BYTES ? kept : keepWithTail(part, batch, starts, events, kept);
+    }
+
+    private int keepWithTail(int part, RestBatch batch, int[] starts, int[] events, int count) {
+        int length = partLength(part) - HEAD_BYTES;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            int event = events[i];
+            int at = starts[event] + HEAD_BYTES;
+            if (length <= batch.ends[event] - at && Words.same(batch.json, at, text, ends[part] - length, length)) {
+                events[kept++] = event;
+            }
+        }
+        return kept;
+    }
+
+    private int partLength(int part) {
+        return part == 0 ? ends[0] : ends[part] - ends[part - 1] - 1;
     }
 }

@@ -4,6 +4,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits one body into events. */
 final class BatchReader {
+    private static final int MAX_COPIED_BYTES = 32 * 1024;
+
     private final Bytes body;
     private final int maxEvents;
     private final Encoder run;
@@ -20,10 +23,19 @@ final class BatchReader {
     private int count;
 
     BatchReader(Bytes body, int maxEvents, Encoder run) {
-        this.body = Text.withoutByteOrderMark(body);
+        this.body = withSlack(Text.withoutByteOrderMark(body));
         this.maxEvents = maxEvents;
         this.run = run;
         run.truncate(0);
+    }
+
+    /** Without it the last event fits no stencil, which matters only where there are few. */
+    private static Bytes withSlack(Bytes body) {
+        if (body.array().length - body.end() >= Stencils.SLACK || body.length() > MAX_COPIED_BYTES) {
+            return body;
+        }
+        return new Bytes(
+                Arrays.copyOfRange(body.array(), body.offset(), body.end() + Stencils.SLACK), 0, body.length());
     }
 
     DecodedEvents readJson() {

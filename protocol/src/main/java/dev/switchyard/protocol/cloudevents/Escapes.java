@@ -54,11 +54,6 @@ final class Escapes {
      */
     static int closingQuote(byte[] array, int from, int end, boolean escapes) {
         int at = JsonScanner.nextSpecial(array, from, end);
-        return at < end && array[at] == '"' ? at : closingQuoteOfUnusual(array, at, end, escapes);
-    }
-
-    private static int closingQuoteOfUnusual(byte[] array, int from, int end, boolean escapes) {
-        int at = from;
         while (at < end && array[at] != '"') {
             int length = array[at] == '\\' && escapes ? escapeLength(array, at, end) : characterLength(array, at, end);
             if (length == 0) {

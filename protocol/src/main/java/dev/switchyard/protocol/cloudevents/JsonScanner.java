@@ -206,17 +206,21 @@ final class JsonScanner {
 
     /** The first quote, backslash, control character or byte outside ASCII, looking at eight bytes at a time. */
     static int nextSpecial(byte[] array, int from, int end) {
-        // Each step's place must not depend on the bytes of the one before, or the loads could not overlap.
         for (int next = from; next < end; next += Long.BYTES) {
-            long word = Words.at(array, next);
-            // Each subtraction sets the high bit of a byte that it looks for. Its borrow can mark only later bytes.
-            long found = (word | ((word ^ (ONES * '"')) - ONES) | ((word ^ (ONES * '\\')) - ONES) | (word - ONES * ' '))
-                    & Words.HIGH_BITS;
+            long found = specials(Words.at(array, next));
             if (found != 0) {
                 return Math.min(end, next + Words.first(found));
             }
         }
         return end;
+    }
+
+    /**
+     * Marks the first such byte, and maybe later ones. Flipping one bit puts the quote just above the control characters,
+     * and no byte outside ASCII gets through both subtractions without its high bit.
+     */
+    static long specials(long word) {
+        return (((word ^ (ONES * 2)) - ONES * '!') | ((word ^ (ONES * '\\')) - ONES)) & Words.HIGH_BITS;
     }
 
     private void unusualString(int from, int firstSpecial) {

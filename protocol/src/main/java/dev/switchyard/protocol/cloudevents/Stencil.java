@@ -15,8 +15,12 @@ final class Stencil {
             return starts[fromStretch] + fromOffset;
         }
 
+        int end(int[] starts) {
+            return starts[toStretch] + toOffset;
+        }
+
         int length(int[] starts) {
-            return starts[toStretch] + toOffset - from(starts);
+            return end(starts) - from(starts);
         }
 
         Text point(Text text, byte[] array, int[] starts) {
@@ -62,11 +66,12 @@ final class Stencil {
 
     private boolean writeIdentity(byte[] array, int[] starts, Encoder run) {
         for (Span name : names) {
-            int length = name.length(starts);
+            int from = name.from(starts);
+            int length = name.end(starts) - from;
             if (!EventDraft.isName(length)) {
                 return false;
             }
-            run.putBytes(array, name.from(starts), length);
+            run.putLength(length).putWords(array, from, length);
         }
         int length = id.length(starts);
         EventFormat.writeId(run, array, id.from(starts), length);
@@ -76,12 +81,12 @@ final class Stencil {
     private boolean writeValueAndRest(byte[] array, int[] starts, EventDraft draft, Encoder run) {
         int restLength = restLength(starts);
         draft.value.write(run);
-        run.putVarint(restLength);
+        run.putLength(restLength);
         for (Piece piece : pieces) {
-            run.putRaw(piece.before.array, 0, piece.before.length);
+            run.putWords(piece.before.array, 0, piece.before.length);
             run.putRaw(array, piece.members.from(starts), piece.members.length(starts));
         }
-        run.putRaw(closing.array, 0, closing.length);
+        run.putWords(closing.array, 0, closing.length);
         return restLength <= EventFormat.MAX_REST_BYTES;
     }
 

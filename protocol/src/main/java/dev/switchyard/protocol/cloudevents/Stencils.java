@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * decided about an event that fits none: that is left to {@link EventParser}.
  */
 final class Stencils {
+    /** An object fits only if its array goes on for this many bytes, so that a word can be loaded anywhere near it. */
+    static final int SLACK = 48;
+
     private static final int MAX_EVENT_BYTES = 8192;
     private static final int MAX_DEPTH = 512;
     private static final int MAX_STRETCHES = 8192;
@@ -44,21 +47,22 @@ final class Stencils {
     /** The stencil that fits the object that starts here, if any does. */
     @Nullable
     Stencil fit(byte[] array, int from, int limit) {
+        int last = Math.min(limit, array.length - SLACK);
+        int[] found = starts;
         int at = from;
         int depth = 0;
-        Stretch stretch = root.next;
-        while (stretch != null) {
-            int passed = stretch.pass(array, at, limit);
+        for (Stretch stretch = root.next; stretch != null && at < last; ) {
+            int passed = stretch.startsAt(array, at) ? stretch.holeEnd(array, at + stretch.length, last) : -1;
             if (passed < 0) {
                 stretch = stretch.alternative;
                 continue;
             }
-            starts[depth++] = at;
+            found[depth++] = at;
             at = passed;
             if (stretch.stencil != null) {
-                starts[depth] = at;
+                found[depth] = at;
                 end = at;
-                return stretch.stencil;
+                return at <= last ? stretch.stencil : null;
             }
             stretch = stretch.next;
         }

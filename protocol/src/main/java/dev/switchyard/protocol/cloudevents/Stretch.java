@@ -1,6 +1,7 @@
 package dev.switchyard.protocol.cloudevents;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -54,34 +55,50 @@ final class Stretch {
         return first == other.first && second == other.second && length == other.length && hole == other.hole;
     }
 
-    /** Where the hole ends, if the text is here and a valid value follows; otherwise -1. */
-    int pass(byte[] array, int from, int end) {
-        long difference = ((Words.at(array, from) & firstMask) ^ first)
-                | ((Words.at(array, from + Long.BYTES) & secondMask) ^ second);
-        int at = from + length;
-        if (difference != 0 || at > end) {
-            return -1;
-        }
-        if (hole == Hole.NONE) {
-            return at;
-        }
-        if (hole == Hole.TEXT) {
-            return Escapes.closingQuote(array, at, end, false);
-        }
-        return hole == Hole.NUMBER ? Literals.numberEnd(array, at, end) : at < end ? keptEnd(array, at, end) : -1;
+    /** Like {@link #holeEnd}, it needs the array's {@link Stencils#SLACK}. */
+    boolean startsAt(byte[] array, int from) {
+        return (((Decoder.fixedAt(array, from) ^ first) & firstMask)
+                        | ((Decoder.fixedAt(array, from + Long.BYTES) ^ second) & secondMask))
+                == 0;
     }
 
-    private int keptEnd(byte[] array, int from, int end) {
-        byte start = array[from];
-        if (start == '"') {
-            int quote = Escapes.closingQuote(array, from + 1, end, true);
-            return quote < 0 ? -1 : quote + 1;
+    /** Where the value that starts here ends, which may be past the end; or -1 if it is not valid. */
+    int holeEnd(byte[] array, int from, int end) {
+        Hole kind = hole;
+        if (kind == Hole.NONE) {
+            return from;
         }
-        if (start <= '9') {
+        int quotes = 0;
+        if (kind != Hole.TEXT) {
+            if (kind == Hole.NUMBER || array[from] != '"') {
+                return otherEnd(array, from, end);
+            }
+            quotes = 1;
+        }
+        int at = from + quotes;
+        long word = Decoder.fixedAt(array, at);
+        long found = JsonScanner.specials(word);
+        while (found == 0 && at < end) {
+            at += Long.BYTES;
+            word = Decoder.fixedAt(array, at);
+            found = JsonScanner.specials(word);
+        }
+        at += Words.first(found);
+        return array[at] == '"' ? at + quotes : unusualEnd(array, at, end, quotes);
+    }
+
+    private static int unusualEnd(byte[] array, int from, int end, int quotes) {
+        int quote = Escapes.closingQuote(array, from, end, quotes > 0);
+        return quote < 0 ? -1 : quote + quotes;
+    }
+
+    private int otherEnd(byte[] array, int from, int end) {
+        byte start = array[from];
+        if (start <= '9' || hole == Hole.NUMBER) {
             return Literals.numberEnd(array, from, end);
         }
         if (start == '[') {
-            return arrayEnd(array, from, end);
+            return from < end ? arrayEnd(array, from, end) : -1;
         }
         return start == 'n' && hole == Hole.KEPT_ATTRIBUTE ? -1 : Literals.wordEnd(array, from, end);
     }

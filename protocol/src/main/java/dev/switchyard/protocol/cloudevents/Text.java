@@ -18,7 +18,7 @@ final class Text {
     static Text of(String text) {
         byte[] utf8 = text.getBytes(UTF_8);
         Text result = new Text();
-        result.set(Arrays.copyOf(utf8, utf8.length + Long.BYTES), 0, utf8.length);
+        result.set(Arrays.copyOf(utf8, utf8.length + 2 * Long.BYTES), 0, utf8.length);
         return result;
     }
 

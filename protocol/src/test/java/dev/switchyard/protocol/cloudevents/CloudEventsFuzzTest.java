@@ -129,8 +129,9 @@ class CloudEventsFuzzTest {
             for (int times = 0; times < 30; times++) {
                 byte[] event = damage(model, Math.min(times, 1 + times % 2));
                 Encoder run = new Encoder();
-                Stencil stencil = stencils.fit(event, 0, event.length);
-                boolean written = stencil != null && stencil.write(event, stencils.starts, new EventDraft(), run);
+                byte[] array = followedByTheRestOf(model, event);
+                Stencil stencil = stencils.fit(array, 0, event.length);
+                boolean written = stencil != null && stencil.write(array, stencils.starts, new EventDraft(), run);
 
                 assertThat(written || times > 0 || round % 2 == 0).as(model).isTrue();
                 if (written) {
@@ -146,6 +147,28 @@ class CloudEventsFuzzTest {
             }
         }
         assertThat(fitted).isGreaterThan(ROUNDS / 5);
+    }
+
+    @Test
+    void aStencilFitsNoEventThatIsCutShortThoughItsEndLiesBehindItInMemory() {
+        for (int round = 0; round < 200; round++) {
+            String model = event().strip();
+            Stencils stencils = new Stencils();
+            stencils.add(new StencilCutter(Bytes.utf8(model), false));
+            byte[] whole = model.getBytes(UTF_8);
+            byte[] array = followedByTheRestOf(model, whole);
+            for (int limit = 0; limit < whole.length; limit++) {
+                assertThat(stencils.fit(array, 0, limit)).as(model).isNull();
+                assertThat(stencils.fit(Arrays.copyOf(whole, limit), 0, limit)).isNull();
+            }
+        }
+    }
+
+    /** A reused buffer may hold just what a damaged event lacks. */
+    private static byte[] followedByTheRestOf(String model, byte[] event) {
+        byte[] array = Arrays.copyOf(model.repeat(2).getBytes(UTF_8), event.length + Stencils.SLACK);
+        System.arraycopy(event, 0, array, 0, event.length);
+        return array;
     }
 
     @Test
