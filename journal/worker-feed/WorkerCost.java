@@ -16,12 +16,12 @@ import java.util.stream.IntStream;
 
 /**
  * CPU of one real worker process from its start, fed in real time as on one node of three, with half of the buckets.
- * javac -cp 'LIB/*' -d out WorkerCost.java; java -cp 'out:LIB/*' WorkerCost meterline|small JOB[,JOB...] gathered|each
- * JAVA_TOOL_OPTIONS reaches the workers.
+ * javac -cp 'LIB/*' -d out WorkerCost.java; java -cp 'out:LIB/*' WorkerCost meterline|small|chaos JOB[,JOB...]
+ * _JAVA_OPTIONS reaches the workers, and overrides their own.
  */
 public class WorkerCost {
     static final long NOW_S = 1_800_000_000;
-    static final int COLD_S = 20, SECONDS = 30, ENTRIES_PER_S = 40;
+    static final int COLD_S = 15, SECONDS = 30, ENTRIES_PER_S = 40;
     static final int GATHERED_BYTES = Integer.getInteger("gather", 2 << 20);
     static final Settings SETTINGS = new Settings(List.of(10L), 15, 0, 2, 2, 1, 5);
 
@@ -40,6 +40,12 @@ public class WorkerCost {
         }
     }
 
+    public static class Multiplies implements Job {
+        public void process(Event event, Meters meters) {
+            meters.add(event.value().multiply(event.meter().equals("meter_0") ? BigDecimal.TEN : BigDecimal.ONE));
+        }
+    }
+
     /** 15 us an event, which one thread cannot keep up with. */
     public static class Slow implements Job {
         public void process(Event event, Meters meters) {
@@ -50,31 +56,34 @@ public class WorkerCost {
 
     public static void main(String[] args) throws Exception {
         boolean small = args[0].equals("small");
-        int rate = small ? 33_000 : 166_000;
-        List<LogEntry> log = log(rate, small ? 270_000 : 27_000, small ? 25 : 2);
+        int rate = small ? 66_000 : args[0].equals("chaos") ? 44_000 : 200_000;
+        List<LogEntry> log = log(rate, small ? 530_000 : 53_000, small ? 25 : 2);
         List<Thread> cases = new ArrayList<>();
         for (String job : args[1].split(",")) {
             Set<ProcessHandle> others = new HashSet<>(ProcessHandle.current().children().toList());
             WorkerProcess worker = start(job);
             long pid = ProcessHandle.current().children().filter(p -> !others.contains(p)).findAny().get().pid();
             worker.ready().join();
-            String name = String.join(" ", job, args[0], args[2], System.getenv().getOrDefault("JAVA_TOOL_OPTIONS", ""));
-            cases.add(new Thread(() -> run(name, worker, pid, log, 2 * rate, args[2].equals("each"))));
+            String name = String.join(" ", job, args[0], System.getenv().getOrDefault("LABEL", ""));
+            cases.add(new Thread(() -> run(name, worker, pid, log, rate)));
         }
         for (Thread each : cases) { each.start(); Thread.sleep(37); }
     }
 
     static WorkerProcess start(String job) throws Exception {
-        Class<? extends Job> type = Map.<String, Class<? extends Job>>of("reads", dev.switchyard.load.DataReadingJob.class, "named", Named.class, "by", By.class, "slow", Slow.class).get(job);
+        Class<? extends Job> type = Map.<String, Class<? extends Job>>of("reads", dev.switchyard.load.DataReadingJob.class, "named", Named.class, "by", By.class, "slow", Slow.class, "multiplies", Multiplies.class).get(job);
         Path jar = type == null ? null : Files.write(Files.createTempFile("job", ".jar"), JobPacker.pack(type));
-        String defined = String.join(",", IntStream.range(0, 4).mapToObj(m -> "{'name':'ms" + m + "','type':'meter_" + m + "','value':'ms','by':['region']}").toList());
-        Map<String, String> settings = job.equals("defined") ? Map.of("meters", "[" + defined.replace('\'', '"') + "]") : Map.of();
-        return new WorkerProcess(job, SETTINGS, new Build("b", null, settings), jar);
+        String how = job.equals("dimension") ? "'by':['region']" : "'aggregate':'" + job + "'";
+        String defined = String.join(",", IntStream.range(0, 4).mapToObj(m -> "{'name':'ms" + m + "','type':'meter_" + m + "','value':'" + (job.equals("distinct") ? "sku" : "ms") + "'," + how + "}").toList());
+        Map<String, String> settings = type == null && !job.equals("stock") ? Map.of("meters", "[" + defined.replace('\'', '"') + "]") : Map.of();
+        var make = WorkerProcess.class.getConstructors()[0]; // Earlier builds lack the last parameter.
+        Object[] all = {job, SETTINGS, new Build("b", jar == null ? null : "sha", settings), jar, (java.util.function.Consumer<String>) System.out::println};
+        return (WorkerProcess) make.newInstance(Arrays.copyOf(all, make.getParameterCount()));
     }
 
-    static void run(String name, WorkerProcess worker, long pid, List<LogEntry> log, int rate, boolean each) {
+    static void run(String name, WorkerProcess worker, long pid, List<LogEntry> log, int rate) {
         AtomicLong bytes = new AtomicLong(), committedS = new AtomicLong();
-        for (int run = 1; run <= 2; run++) {
+        for (int run = 1; run <= 1; run++) {
             worker.open(new Task(Lane.owner("v1"), run - 1, 0, run, null), Checkpoint.START, new RunListener() {
                 public void committed(Commit chunk) { bytes.addAndGet(chunk.bytes()); committedS.set(chunk.toS()); }
                 public void credited(long bytes) {}
@@ -84,16 +93,16 @@ public class WorkerCost {
         }
         long loaded = cpu(pid)[0];
         long start = System.nanoTime(), size = 0;
-        long[] cold = null;
+        long[] cold = null, first = null;
         List<LogEntry> gathered = new ArrayList<>();
         for (int i = 0; i < log.size(); i++) {
             java.util.concurrent.locks.LockSupport.parkNanos(start + i * 1_000_000_000L / ENTRIES_PER_S - System.nanoTime());
             if (i == COLD_S * ENTRIES_PER_S + 20) cold = cpu(pid);
+            if (i == 5 * ENTRIES_PER_S + 20) first = cpu(pid);
             gathered.add(log.get(i));
             size += log.get(i).bytes().length();
-            if (each || i % ENTRIES_PER_S == 1 || size >= GATHERED_BYTES) {
+            if (i % ENTRIES_PER_S == 1 || size >= GATHERED_BYTES) {
                 worker.feed(1, gathered);
-                worker.feed(2, gathered);
                 gathered = new ArrayList<>();
                 size = 0;
             }
@@ -101,8 +110,8 @@ public class WorkerCost {
         java.util.concurrent.locks.LockSupport.parkNanos(500_000_000);
         long[] end = cpu(pid);
         double events = (SECONDS - COLD_S) * (double) rate;
-        System.out.printf("start %4d ms, with the first %d s %5d ms | then ns/event: all %4.0f, job %4.0f, main %3.0f, JIT %3.0f | commits %4.1f B/event, %d s behind | %s%n", loaded / 1_000_000, COLD_S,
-                cold[0] / 1_000_000, (end[0] - cold[0]) / events, (end[1] - cold[1]) / events, (end[2] - cold[2]) / events,
+        System.out.printf("start %4d ms, by 5 s %4d, by %d s %4d (JIT %4d) | then ns/event: all %4.0f, job %4.0f, main %3.0f, JIT %3.0f | commits %4.1f B/event, %d s behind | %s%n", loaded / 1_000_000, first[0] / 1_000_000, COLD_S,
+                cold[0] / 1_000_000, cold[3] / 1_000_000, (end[0] - cold[0]) / events, (end[1] - cold[1]) / events, (end[2] - cold[2]) / events,
                 (end[3] - cold[3]) / events, bytes.get() / (double) SECONDS / rate, NOW_S + SECONDS - committedS.get(), name);
         worker.close();
     }

@@ -31,7 +31,7 @@ public final class Pipe {
         OPEN,
         /** To the worker: the log entry whose index is the message's number. */
         ENTRY,
-        /** To the worker, straight after some entries of one run: start on them. */
+        /** To the worker, straight after some entries of one run: start on them. Its number is their bytes in the log. */
         COMPUTE,
         CLOSE,
         /** From the worker: the path of its {@link SharedBuffer}. */

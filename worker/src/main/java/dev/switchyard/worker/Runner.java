@@ -98,6 +98,7 @@ final class Runner implements Runnable {
         switch (message.kind()) {
             case OPEN -> open(WorkerMessages.Open.decode(message.body()));
             case ENTRY -> apply(message);
+            case COMPUTE -> credit(message);
             case MARK -> out.accept(message);
             case CLOSE -> end(message.attempt());
             default -> {}
@@ -152,9 +153,16 @@ final class Runner implements Runnable {
         } finally {
             running = null;
         }
-        run.uncreditedBytes += entry.body().length();
+    }
+
+    private void credit(Message done) {
+        Run run = runs.get(done.attempt());
+        if (run == null) {
+            return;
+        }
+        run.uncreditedBytes += done.number();
         if (run.uncreditedBytes >= CREDIT_BYTES) {
-            out.accept(new Message(Kind.CREDIT, entry.attempt(), run.uncreditedBytes, Bytes.EMPTY));
+            out.accept(new Message(Kind.CREDIT, done.attempt(), run.uncreditedBytes, Bytes.EMPTY));
             run.uncreditedBytes = 0;
         }
     }

@@ -1,5 +1,6 @@
 package dev.switchyard.core.block;
 
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
@@ -60,6 +61,27 @@ public final class BlockReader {
         idLengths = new PackedNumbers(in, count);
         ids = in.getBytes();
         restColumns = in.getRest();
+    }
+
+    /** The columns of series, times and amounts, laid out as a block whose other columns are blank. */
+    static Bytes numbersOnly(Bytes columns) {
+        Decoder in = new Decoder(columns);
+        int count = in.getInt();
+        PackedNumbers.skip(in, count);
+        int sourcesAt = in.position();
+        PackedNumbers.skip(in, count);
+        int timesAt = in.position();
+        in.getVarint();
+        for (int column = 0; column < 3; column++) {
+            PackedNumbers.skip(in, count);
+        }
+        in.getBytes();
+        return new Encoder(in.position() - columns.offset() + NO_EVENTS.length())
+                .putRaw(columns.array(), columns.offset(), sourcesAt - columns.offset())
+                .putRaw(NO_EVENTS.array(), 0, PackedNumbers.BLANK_BYTES)
+                .putRaw(columns.array(), timesAt, in.position() - timesAt)
+                .putRaw(NO_EVENTS)
+                .bytes();
     }
 
     /** For a block that defines all its own names. */

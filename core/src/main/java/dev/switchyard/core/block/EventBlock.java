@@ -47,6 +47,12 @@ public record EventBlock(boolean fresh, Bytes series, Bytes sources, Bytes shape
                 : new EventBlock(fresh, in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes());
     }
 
+    /** Without sources, ids and {@code data}, which are four fifths of a usual block. */
+    public EventBlock numbersOnly() {
+        Bytes columns = events.isEmpty() ? events : BlockReader.numbersOnly(events);
+        return new EventBlock(fresh, series, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, columns);
+    }
+
     /** One that does not keep a whole log entry in memory. */
     public EventBlock copy() {
         Encoder out = new Encoder(bytes() + 32);

@@ -1,7 +1,7 @@
 package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Decoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,26 +15,42 @@ final class Keys {
     /** The member {@code data}, which nearly every reader wants. */
     final @Nullable Keys data;
 
-    private Keys(@Nullable Object parsed) {
-        if (parsed instanceof Map<?, ?> object) {
-            // A job's keys are mostly literals, which then compare by identity.
-            object.forEach((key, value) -> members.put(((String) key).intern(), new Keys(value)));
+    private Keys(int field) {
+        this.field = field;
+        data = null;
+    }
+
+    /** Reads the members of an object that has been opened. */
+    private Keys(Decoder shape, int[] holes) {
+        field = -1;
+        for (int next = shape.getByte(); next != '}'; next = shape.getByte()) {
+            if (next == '"') {
+                // A job's keys are mostly literals, which then compare by identity.
+                members.put(readKey(shape).intern(), read(shape, holes));
+            }
         }
-        field = parsed instanceof Number number ? number.intValue() : -1;
         data = members.get("data");
     }
 
     static Keys of(Bytes shape) {
-        Encoder json = new Encoder();
-        int field = 0;
-        for (byte next : shape.copy()) {
-            if (next == Shape.HOLE) {
-                json.putRaw(Bytes.utf8(Integer.toString(field++)));
-            } else {
-                json.putByte(next);
-            }
+        return read(new Decoder(shape), new int[1]);
+    }
+
+    /** @param holes counts those before it */
+    private static Keys read(Decoder shape, int[] holes) {
+        int next = shape.getByte();
+        while (next != '{' && next != Shape.HOLE) {
+            next = shape.getByte();
         }
-        return new Keys(JsonValues.parse(json.bytes()));
+        return next == '{' ? new Keys(shape, holes) : new Keys(holes[0]++);
+    }
+
+    private static String readKey(Decoder shape) {
+        int start = shape.position() - 1;
+        for (int next = shape.getByte(); next != '"'; next = shape.getByte()) {
+            shape.skip(next == '\\' ? 1 : 0);
+        }
+        return JsonValues.key(new Bytes(shape.array(), start, shape.position() - start));
     }
 
     boolean isObject() {

@@ -7,6 +7,9 @@ import dev.switchyard.protocol.Decoder;
  * one load, which may reach up to eight bytes past the column.
  */
 final class PackedNumbers {
+    /** So many zero bytes are a column of zeros. */
+    static final int BLANK_BYTES = 2;
+
     /** A wider number could span nine bytes. */
     private static final int WIDEST_PACKED = Long.SIZE - Byte.SIZE;
 
@@ -22,6 +25,11 @@ final class PackedNumbers {
         width = in.getByte();
         mask = width == Long.SIZE ? -1 : (1L << width) - 1;
         offset = in.skip(bytes(count, width));
+    }
+
+    static void skip(Decoder in, int count) {
+        in.getSigned();
+        in.skip(bytes(count, in.getByte()));
     }
 
     /** @param range unsigned */

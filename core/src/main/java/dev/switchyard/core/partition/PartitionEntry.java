@@ -39,6 +39,13 @@ public sealed interface PartitionEntry {
                 backfills ? Backfill.read(in) : Backfill.NONE);
     }
 
+    /** The entry for a job that reads only each event's series, time and amount. */
+    static Bytes numbersOnly(Bytes entry) {
+        return decode(entry) instanceof Batch all
+                ? new Batch(all.barrier, all.number, all.latestS, all.trimS, all.advance, all.parked, all.events.numbersOnly(), all.backfill).encode()
+                : entry;
+    }
+
     /** Voids every batch that was judged without knowing the log up to here. */
     record Barrier(long nonce, boolean ofOlderRelease) implements PartitionEntry {
         public Barrier(long nonce) {

@@ -1,5 +1,7 @@
 package dev.switchyard.core.worker;
 
+import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.protocol.Bytes;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,16 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
 
     public static String id(String version, long revision) {
         return version + BEFORE_REVISION + revision;
+    }
+
+    /** Whether it is the stock job with no setting, which reads only each event's series, time and amount. */
+    public boolean readsNumbersOnly() {
+        return jarSha256 == null && settings.isEmpty();
+    }
+
+    /** As much of a log's entry as its job can need. */
+    public Bytes neededOf(Bytes entry) {
+        return readsNumbersOnly() ? PartitionEntry.numbersOnly(entry) : entry;
     }
 
     /** For two ids of one version. */

@@ -127,9 +127,7 @@ public final class Computation implements LogReader.Listener {
             part.compute(events, events.time().getEpochSecond(), number, count, spill);
             return;
         }
-        // Numbers pay off only in the window that gets nearly all events, and in the one before until it closes.
-        part.numberBy(events.seriesNames(), reader.timeS());
-        part.numberBy(events.seriesNames(), reader.timeS() - Math.min(settings.graceS(), settings.smallestS()));
+        part.numberBy(events.seriesNames());
         part.compute(events, reader.timeS(), number, count, spill);
     }
 

@@ -27,6 +27,7 @@ final class ComputationPart {
     private final Selection chosen = new Selection(this::open);
     private final RowAllowance allowance = new RowAllowance();
     private @Nullable BlockReader current;
+    private @Nullable Names numbering;
 
     ComputationPart(long windowSizeS, Job job, Function<Window, BucketSet> shares) {
         this.windowSizeS = windowSizeS;
@@ -39,11 +40,11 @@ final class ComputationPart {
         return current;
     }
 
-    /** Has the window at this time count series by their numbers. */
-    void numberBy(Names series, long timeS) {
-        OpenWindow busy = open(timeS);
-        if (!busy.share.isEmpty()) {
-            busy.tally.numberBy(series);
+    /** The log's own names, by whose numbers series are counted. A parked block has others. */
+    void numberBy(Names series) {
+        if (!series.equals(numbering)) {
+            numbering = series;
+            windows.values().forEach(window -> window.tally.numberBy(series));
         }
     }
 
@@ -61,9 +62,11 @@ final class ComputationPart {
             chosen.prefetch(event.seriesNames(), view.readsNames() || meters.readsNames());
             // Each part may make the same rows, and a job must not be refused for having been cut up.
             allowance.earn(chosen.count() * parts);
-            current = event;
-            processChosen(event, view, meters);
-            current = null;
+            if (job instanceof StockJob stock && stock.addsAsSent()) {
+                chosen.addAsSent(event);
+            } else {
+                processChosen(event, view, meters);
+            }
             if (spill != null && allowance.hasGrownBy(ROWS_BETWEEN_LOOKS)) {
                 keepWithin(spill);
             }
@@ -85,24 +88,34 @@ final class ComputationPart {
     }
 
     private void processChosen(BlockReader event, EventView view, MeterSink meters) {
+        current = event;
         for (int i = 0; i < chosen.count(); i++) {
             event.moveTo(chosen.event(i));
             meters.addTo(chosen.tally(i));
             job.process(view, meters);
             meters.endEvent();
         }
+        current = null;
     }
 
     private OpenWindow open(long timeS) {
-        Window window = Window.containing(windowSizeS, timeS);
-        int slot = (int) (window.startS() / windowSizeS) & (recent.length - 1);
+        long number = Math.floorDiv(timeS, windowSizeS);
+        int slot = (int) number & (recent.length - 1);
         OpenWindow open = recent[slot];
-        if (open == null || open.startS != window.startS()) {
-            open = windows.computeIfAbsent(
-                    window.startS(), startS -> new OpenWindow(window, shares.apply(window), new Tally(allowance)));
+        if (open == null || open.startS != number * windowSizeS) {
+            open = windows.computeIfAbsent(number * windowSizeS, this::newWindow);
             recent[slot] = open;
         }
         return open;
+    }
+
+    private OpenWindow newWindow(long startS) {
+        Window window = new Window(windowSizeS, startS);
+        Tally tally = new Tally(allowance);
+        if (numbering != null) {
+            tally.numberBy(numbering);
+        }
+        return new OpenWindow(window, shares.apply(window), tally);
     }
 
     /** Gives up the rows of the windows that start no later than this. With no commit, they are dropped. */

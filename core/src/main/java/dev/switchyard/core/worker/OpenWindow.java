@@ -29,8 +29,26 @@ final class OpenWindow {
         return timeNanos >= startNanos && timeNanos < endNanos;
     }
 
-    /** 1 or 0, for counting with no branch: in a ramp it would be a coin toss. */
-    int has(int bucket) {
-        return (int) (shareWords[bucket >>> 6] >>> bucket) & 1;
+    /** A bit for each of up to 64 events that the window holds. */
+    long holds(long[] timesNanos, int from, int until) {
+        long bits = 0;
+        for (int i = from; i < until; i++) {
+            bits |= (holds(timesNanos[i]) ? 1L : 0L) << i;
+        }
+        return bits;
+    }
+
+    /** Likewise for those in its share. It takes no branch, which in a ramp would be a coin toss. */
+    long shares(char[] buckets, long[] series, int from, int until) {
+        long bits = 0;
+        for (int i = from; i < until; i++) {
+            bits |= has(buckets[(int) series[i]]) << i;
+        }
+        return bits;
+    }
+
+    /** 1 or 0. */
+    long has(int bucket) {
+        return shareWords[bucket >>> 6] >>> bucket & 1;
     }
 }

@@ -16,7 +16,7 @@ final class Selection {
     private final LongFunction<OpenWindow> windowAtS;
     private final long[] allSeries = new long[SIZE];
     private final long[] allTimesNanos = new long[SIZE];
-    private final int[] others = new int[SIZE];
+    private final long[] others = new long[SIZE / Long.SIZE];
     private final int[] events = new int[SIZE];
     private final int[] series = new int[SIZE];
     /** The usual window's comes first, and then one for each chosen event of another. */
@@ -32,58 +32,69 @@ final class Selection {
     /** Of the stretch's events, it looks at every {@code step}th from {@code first}. */
     void choose(BlockReader stretch, int first, int step, int found, OpenWindow usual) {
         stretch.unpack(allSeries, allTimesNanos);
+        Names names = stretch.seriesNames();
         tallies[0] = usual.tally;
-        int otherCount = splitByWindow(first, step, found, usual);
-        if (!usual.hasAll) {
-            keepShare(stretch.seriesNames().buckets(), usual);
+        count = 0;
+        for (int from = 0; from < found; from += Long.SIZE) {
+            int until = Math.min(found, from + Long.SIZE);
+            long own = step == 1 ? -1L >>> -until : everyNth(first, step, from, until);
+            long held = usual.holds(allTimesNanos, from, until);
+            long shared = usual.hasAll ? -1 : usual.shares(names.buckets(), allSeries, from, until);
+            others[from / Long.SIZE] = own & ~held;
+            chooseUsual(own & held & shared, from);
         }
-        count = usualCount;
-        chooseOthers(otherCount, stretch.seriesNames(), usual);
+        usualCount = count;
+        for (int from = 0; from < found; from += Long.SIZE) {
+            chooseOthers(others[from / Long.SIZE], from, names);
+        }
     }
 
-    private int splitByWindow(int first, int step, int found, OpenWindow usual) {
-        int held = 0;
-        int seen = 0;
-        for (int event = first; event < found; event += step, seen++) {
-            events[held] = event;
-            series[held] = (int) allSeries[event];
-            others[seen - held] = event;
-            held += usual.holds(allTimesNanos[event]) ? 1 : 0;
+    private static long everyNth(int first, int step, int from, int until) {
+        long bits = 0;
+        for (int event = from + Math.floorMod(first - from, step); event < until; event += step) {
+            bits |= 1L << event;
         }
-        usualCount = held;
-        return seen - held;
+        return bits;
     }
 
-    private void keepShare(char[] buckets, OpenWindow usual) {
-        int kept = 0;
-        for (int i = 0; i < usualCount; i++) {
-            int number = series[i];
-            events[kept] = events[i];
-            series[kept] = number;
-            kept += usual.has(buckets[number]);
+    private void chooseUsual(long bits, int from) {
+        int chosen = count;
+        for (long left = bits; left != 0; left &= left - 1) {
+            int event = from + Long.numberOfTrailingZeros(left);
+            events[chosen] = event;
+            series[chosen++] = (int) allSeries[event];
         }
-        usualCount = kept;
+        count = chosen;
     }
 
-    private void chooseOthers(int otherCount, Names names, OpenWindow usual) {
-        OpenWindow window = usual;
-        for (int i = 0; i < otherCount; i++) {
-            int event = others[i];
+    private void chooseOthers(long bits, int from, Names names) {
+        for (long left = bits; left != 0; left &= left - 1) {
+            int event = from + Long.numberOfTrailingZeros(left);
             int number = (int) allSeries[event];
-            if (!window.holds(allTimesNanos[event])) {
-                window = windowAtS.apply(Math.floorDiv(allTimesNanos[event], EventFormat.NANOS_PER_SECOND));
+            OpenWindow window = windowAtS.apply(Math.floorDiv(allTimesNanos[event], EventFormat.NANOS_PER_SECOND));
+            if (window.hasAll || window.has(names.buckets()[number]) != 0) {
+                events[count] = event;
+                series[count] = number;
+                tallies[++count - usualCount] = window.tally;
             }
-            events[count] = event;
-            series[count] = number;
-            tallies[1 + count - usualCount] = window.tally;
-            count += window.hasAll ? 1 : window.has(names.buckets()[number]);
         }
     }
 
-    /** Events of other windows are mostly added by name, whatever the job does. */
     void prefetch(Names names, boolean jobReadsNames) {
         tallies[0].prefetch(series, usualCount);
-        names.prefetch(series, jobReadsNames ? 0 : usualCount, count);
+        names.prefetch(series, 0, jobReadsNames ? count : 0);
+    }
+
+    /** Adds each chosen event's own amount to its own series. */
+    void addAsSent(BlockReader stretch) {
+        Names names = stretch.seriesNames();
+        for (int i = 0; i < count; i++) {
+            stretch.moveTo(events[i]);
+            tally(i).add(names, series[i], stretch.value());
+        }
+        for (int i = 0; i <= count - usualCount; i++) {
+            tallies[i].mergeIfMany();
+        }
     }
 
     int count() {

@@ -42,6 +42,11 @@ public final class StockJob implements Job {
         throw new IllegalArgumentException("scale may have " + Amount.MAX_DIGITS + " digits on each side of the point");
     }
 
+    /** Then a computation needs neither {@link #process} nor any column but series, times and amounts. */
+    boolean addsAsSent() {
+        return scale == null && definitions.isEmpty();
+    }
+
     @Override
     public void process(Event event, Meters meters) {
         List<MeterDefinition> defined = definitions.isEmpty() ? null : definitions.get(event.meter());

@@ -26,6 +26,18 @@ class EventViewTest {
     }
 
     @Test
+    void keysThatLookLikePunctuationAndValuesOfEveryKindAreReadAsSent() {
+        String rest = """
+                { "data" : { "a\\"}{" : "x\\ty" , "\\\\":{ } , "" : { "é":true,"n":null }, "l":[1,-2.50,{"k":false}], "e":1e2, "s":"" } }""";
+        var sample = new RandomEvents.Sample("t", "m", "s", "1", EventFormat.nanos(RandomEvents.NOW_S, 0), null, rest);
+        BlockReader reader = BlockReader.alone(
+                RandomEvents.block(new BlockWriter(RandomEvents.KEY), List.of(sample), true, new Fingerprints()));
+        reader.next();
+        assertThat(new EventView(reader).data())
+                .hasToString("{a\"}{=x\ty, \\={}, ={é=true, n=null}, l=[1, -2.50, {k=false}], e=1E+2, s=}");
+    }
+
+    @Test
     void aJobCanReadAKeyCutInsideAnEmojiThatAnEarlierReleaseAccepted() {
         String rest = "{\"data\":{\"é\\uD83D\":1,\"k\":\"\\uD83D\\uDE00\\\\ud83d\"}}";
         var sample = new RandomEvents.Sample("t", "m", "s", "1", EventFormat.nanos(RandomEvents.NOW_S, 0), null, rest);

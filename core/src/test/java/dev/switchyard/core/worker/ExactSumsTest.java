@@ -1,5 +1,7 @@
 package dev.switchyard.core.worker;
 
+import java.util.ArrayList;
+import dev.switchyard.protocol.EventFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.RandomEvents;
@@ -49,6 +51,32 @@ class ExactSumsTest {
         }
         run.commits.forEach(commit -> commit.blocks().forEach(block -> table.addAll(block.rows())));
         assertThat(rowsOf(table)).isEqualTo(right);
+    }
+
+    @Test
+    void lateWindowsOfFewSeriesAreExactBesideABusyOne() {
+        JobRun run = new JobRun(new StockJob(), 2, 0);
+        for (int second = 1; second <= 10; second++) {
+            List<Sample> sent = new ArrayList<>(events.next(3000, 5000, 1));
+            sent.addAll(events.next(3000, 5000, 40));
+            sent.removeIf(event -> event.timeNanos() >= EventFormat.nanos(RandomEvents.NOW_S, 0));
+            sent.forEach(event -> expect(event.tenant() + event.meter(), event.valueOrZero()));
+            run.second(sent);
+        }
+        run.flush().commits.forEach(commit -> commit.blocks().forEach(block -> table.addAll(block.rows())));
+        assertThat(rowsOf(table)).isEqualTo(right);
+    }
+
+    @Test
+    void oneSeriesMayHaveMoreEventsThanItsCellCounts() {
+        Job job = (event, meters) -> {
+            for (int i = 0; i < 600_000; i++) {
+                meters.add(i % 6 == 0 ? BigDecimal.ONE : null);
+            }
+        };
+        assertThat(new JobRun(job).second(events.next(1, 1, 1)).rows())
+                .map(row -> row.count() + " " + row.withoutValue() + " " + row.sum())
+                .containsExactly("600000 500000 100000");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.switchyard.core.worker;
 
+import dev.switchyard.protocol.Bytes;
 import static dev.switchyard.core.RandomEvents.NOW_S;
 
 import dev.switchyard.core.RandomEvents;
@@ -29,6 +30,7 @@ final class JobRun {
     final List<Commit> commits = new ArrayList<>();
     private final Computation computation;
     private final BlockWriter writer = new BlockWriter(RandomEvents.KEY);
+    private final boolean numbersOnly;
     private int second;
 
     JobRun(Job job) {
@@ -36,6 +38,7 @@ final class JobRun {
     }
 
     JobRun(Job job, long sizeS, long graceS) {
+        numbersOnly = job instanceof StockJob stock && stock.addsAsSent();
         settings = new Settings(List.of(sizeS), 900, 0, graceS, 1, 1, 20);
         computation = new Computation(settings, TASK, Checkpoint.START, job, BUILD, 300, commits::add);
         computation.apply(0, new PartitionEntry.Barrier(0).encode());
@@ -52,8 +55,8 @@ final class JobRun {
         Advance tick = second == 0
                 ? new Advance(0, 0, List.of(Epoch.first("v1")), new long[] {NOW_S})
                 : new Advance(NOW_S + second - 1, 1, List.of(), new long[] {NOW_S + second});
-        computation.apply(
-                1 + second, new PartitionEntry.Batch(0, second, 0, 0, tick, List.of(), block, Backfill.NONE).encode());
+        Bytes entry = new PartitionEntry.Batch(0, second, 0, 0, tick, List.of(), block, Backfill.NONE).encode();
+        computation.apply(1 + second, numbersOnly ? PartitionEntry.numbersOnly(entry) : entry);
         second++;
         return this;
     }

@@ -1,5 +1,6 @@
 package dev.switchyard.server.worker;
 
+import dev.switchyard.core.partition.PartitionEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.feed.LogEntry;
@@ -104,10 +105,12 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     @Override
     public void feed(long attempt, List<LogEntry> entries) {
         List<Message> messages = new ArrayList<>(entries.size() + 1);
+        long bytes = 0;
         for (LogEntry entry : entries) {
             messages.add(new Message(Kind.ENTRY, attempt, entry.index(), entry.bytes()));
+            bytes += entry.bytes().length();
         }
-        messages.add(new Message(Kind.COMPUTE, attempt, 0, Bytes.EMPTY));
+        messages.add(new Message(Kind.COMPUTE, attempt, bytes, Bytes.EMPTY));
         if (!ended) {
             outbox.add(messages);
         }
@@ -175,12 +178,18 @@ public final class WorkerProcess implements Worker, AutoCloseable {
         try {
             while (true) {
                 for (Message message : outbox.take()) {
-                    pipe.write(message, message.kind() != Kind.ENTRY && outbox.isEmpty());
+                    pipe.write(trimmed(message), message.kind() != Kind.ENTRY && outbox.isEmpty());
                 }
             }
-        } catch (IOException | InterruptedException e) {
+        } catch (IOException | InterruptedException | MalformedException e) {
             kill();
         }
+    }
+
+    private Message trimmed(Message message) {
+        return message.kind() == Kind.ENTRY && build.readsNumbersOnly()
+                ? new Message(Kind.ENTRY, message.attempt(), message.number(), PartitionEntry.numbersOnly(message.body()))
+                : message;
     }
 
     private void read() {

@@ -1,5 +1,6 @@
 package dev.switchyard.simulator.node;
 
+import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.feed.RunListener;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerRun {
     private final Machine machine;
     private final Task task;
+    private final Build build;
     private final RunListener listener;
     private final BooleanSupplier processLives;
     private final Computation computation;
@@ -42,6 +44,7 @@ final class WorkerRun {
     WorkerRun(Node node, Task task, Build build, Checkpoint from, RunListener listener, BooleanSupplier processLives) {
         machine = node.machine;
         this.task = task;
+        this.build = build;
         this.listener = listener;
         this.processLives = processLives;
         commits = listener::committed;
@@ -62,7 +65,7 @@ final class WorkerRun {
 
         @Override
         public Job newJob() {
-            Job job = new BillingJob();
+            Job job = build.readsNumbersOnly() ? new StockJob() : new BillingJob();
             job.configure(build.settings());
             return job;
         }
@@ -82,7 +85,7 @@ final class WorkerRun {
     void feed(List<LogEntry> entries) {
         for (LogEntry entry : entries) {
             fedIndex = entry.index();
-            later(() -> computation.apply(entry.index(), entry.bytes()));
+            later(() -> computation.apply(entry.index(), build.neededOf(entry.bytes())));
         }
         long bytes = entries.stream().mapToLong(entry -> entry.bytes().length()).sum();
         later(() -> listener.credited(bytes));
