@@ -1,5 +1,7 @@
 package dev.switchyard.worker;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,14 +19,13 @@ final class Watchdog implements Runnable {
     /** For each of the last looks: its time, and how long each thread had been busy by then. */
     private final long[] lookedAtNanos = new long[BUSY_OVER_S];
 
-    private final long[][] busyNanos;
+    private final Map<Runner, long[]> busyNanos = new HashMap<>();
 
     /** @param onBeat hears after each look how busy the busiest thread is, in thousandths */
     Watchdog(List<Runner> runners, Consumer<Runner> onHang, LongConsumer onBeat) {
         this.runners = runners;
         this.onHang = onHang;
         this.onBeat = onBeat;
-        busyNanos = new long[BUSY_OVER_S][runners.size()];
         Arrays.fill(lookedAtNanos, System.nanoTime() - BUSY_OVER_S * 1_000_000_000L);
     }
 
@@ -43,14 +44,14 @@ final class Watchdog implements Runnable {
     private void look(int oldest) {
         long nowNanos = System.nanoTime();
         long most = 0;
-        for (int i = 0; i < runners.size(); i++) {
-            Runner runner = runners.get(i);
+        for (Runner runner : runners) {
+            long[] before = busyNanos.computeIfAbsent(runner, added -> new long[BUSY_OVER_S]);
             if (runner.look() >= HANG_AFTER_S) {
                 onHang.accept(runner);
             }
             long busy = runner.busyNanos();
-            most = Math.max(most, busy - busyNanos[oldest][i]);
-            busyNanos[oldest][i] = busy;
+            most = Math.max(most, busy - before[oldest]);
+            before[oldest] = busy;
         }
         onBeat.accept(Math.min(1000, 1000 * most / (nowNanos - lookedAtNanos[oldest])));
         lookedAtNanos[oldest] = nowNanos;

@@ -13,10 +13,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,14 +25,12 @@ public final class WorkerMain {
     /** Says that the process ends because of the run that it has just reported, and no other. */
     static final Message BLAMED = new Message(Kind.LAST_WORDS, 0, 0, Bytes.EMPTY);
 
-    private static final int MAX_THREADS = 8;
     private static final long EXIT_WAIT_NANOS = 300_000_000;
 
     /** Given up to say which event used up the heap. */
     private static final AtomicReference<byte @Nullable []> RESERVE = new AtomicReference<>(new byte[8 << 20]);
 
     private final Pipe pipe;
-    private final List<Runner> runners = new ArrayList<>();
 
     private WorkerMain(Pipe pipe) {
         this.pipe = pipe;
@@ -73,28 +68,28 @@ public final class WorkerMain {
     private void serve() throws IOException {
         Bytes setup = pipe.read().body();
         // Loading runs the job's code, which may hang. This thread must go on reading, to see the node die.
-        CompletableFuture<Void> loaded =
-                CompletableFuture.runAsync(() -> load(setup), task -> new Thread(task, "load").start());
-        Map<Long, Runner> byAttempt = new HashMap<>();
-        for (int opened = 0; ; ) {
+        CompletableFuture<Runners> loaded = new CompletableFuture<>();
+        new Thread(() -> load(setup, loaded), "load").start();
+        while (true) {
             List<Message> messages = new ArrayList<>();
-            Message message;
+            Message last;
             do {
-                message = pipe.read();
-                messages.add(message);
-            } while (message.kind() == Kind.ENTRY);
-            loaded.join();
-            if (message.kind() == Kind.OPEN) {
-                byAttempt.put(message.attempt(), runners.get(opened++ % runners.size()));
-            }
-            Runner runner = message.kind() == Kind.CLOSE
-                    ? byAttempt.remove(message.attempt())
-                    : byAttempt.get(message.attempt());
-            Objects.requireNonNull(runner).submit(messages);
+                last = pipe.read();
+                messages.add(last);
+            } while (last.kind() == Kind.ENTRY);
+            runnerFor(last, loaded.join()).submit(messages);
         }
     }
 
-    private void load(Bytes body) {
+    private static Runner runnerFor(Message message, Runners runners) {
+        return switch (message.kind()) {
+            case OPEN -> runners.open(message.attempt(), WorkerMessages.Open.roleOf(message.body()));
+            case CLOSE -> runners.close(message.attempt());
+            default -> runners.of(message.attempt());
+        };
+    }
+
+    private void load(Bytes body, CompletableFuture<Runners> loaded) {
         WorkerMessages.Setup setup;
         JobLoader jobs;
         try {
@@ -107,16 +102,10 @@ public final class WorkerMain {
             return;
         }
         AtomicInteger allRuns = new AtomicInteger();
-        for (int i = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()); i > 0; i--) {
-            Runner runner = new Runner(setup, jobs, allRuns, this::send);
-            runners.add(runner);
-            new Thread(runner, "job-" + i).start();
-        }
-        Runtime.getRuntime().addShutdownHook(new Thread(this::exits));
-        new Thread(
-                        new Watchdog(runners, this::hangs, busy -> send(new Message(Kind.BEAT, 0, busy, Bytes.EMPTY))),
-                        "watchdog")
-                .start();
+        Runners runners = new Runners(() -> new Runner(setup, jobs, allRuns, this::send));
+        loaded.complete(runners);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> exits(runners.all())));
+        new Thread(new Watchdog(runners.all(), this::hangs, this::beat), "watchdog").start();
         try {
             offerSharedBuffer();
         } catch (IOException e) {
@@ -138,7 +127,7 @@ public final class WorkerMain {
     }
 
     /** The job's other threads get time to finish, so that the event which is left is the one that called exit. */
-    private void exits() {
+    private void exits(List<Runner> runners) {
         LockSupport.parkNanos(EXIT_WAIT_NANOS);
         runners.forEach(runner -> blame(runner, "the process exited"));
     }
@@ -146,6 +135,10 @@ public final class WorkerMain {
     /** On the job's own thread, before it is thrown at, so the node hears of it before any later commit. */
     private void usedLate(IllegalStateException late) {
         send(new Message(Kind.LATE_USE, 0, 0, Bytes.utf8(Runner.describe(late))));
+    }
+
+    private void beat(long busyThousandths) {
+        send(new Message(Kind.BEAT, 0, busyThousandths, Bytes.EMPTY));
     }
 
     private void hangs(Runner runner) {

@@ -76,6 +76,10 @@ public final class WorkerMessages {
             return out.putRaw(from.encode()).bytes();
         }
 
+        static Lane.Role roleOf(Bytes body) {
+            return Lane.read(new Decoder(body)).role();
+        }
+
         static Open decode(Bytes body) {
             Decoder in = new Decoder(body);
             Task task = new Task(

@@ -22,15 +22,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one lane's worker process running with one build. The supervisor's loop drives it; any thread may read it. */
-final class Supervised {
+/** Keeps one lane's worker process running with one build. */
+final class Supervised implements LaneWorker {
     private static final Logger LOG = LoggerFactory.getLogger(Supervised.class);
     private static final int SILENT_LOOKS = 15 * Workers.LOOKS_PER_SECOND;
     private static final int LOADING_LOOKS = 60 * Workers.LOOKS_PER_SECOND;
     private static final long MAX_PAUSE_MS = 10_000;
     private static final long STUCK_PAUSE_MS = 5_000;
 
-    final Build build;
+    private final Build build;
 
     private final Map<Integer, WorkerReport.Stuck> stuck = new ConcurrentHashMap<>();
     private final Lane lane;
@@ -47,6 +47,7 @@ final class Supervised {
     private volatile @Nullable WorkerProcess predecessor;
 
     private volatile boolean hasLoaded;
+    private volatile boolean takesGuests = true;
     private long handoverEndsMs;
 
     private volatile @Nullable String loadError;
@@ -64,12 +65,12 @@ final class Supervised {
 
     /**
      * Stops the lane's earlier build when this one has taken over its runs, failed to load or run out of time. One that is stuck stops at
-     * once, and so does a shadow, whose totals would count against the new build.
+     * once.
      */
     void succeed(Supervised earlier, long nowMs) {
         handoverEndsMs = nowMs + Build.HANDOVER_MS;
         earlier.stopPredecessor();
-        predecessor = earlier.stuck.isEmpty() && !lane.shadow() ? earlier.loaded() : null;
+        predecessor = earlier.stuck.isEmpty() ? earlier.loaded() : null;
         if (predecessor == null) {
             earlier.stop();
         }
@@ -83,13 +84,20 @@ final class Supervised {
         }
     }
 
-    void setStuck(int partition, WorkerReport.@Nullable Stuck event) {
+    @Override
+    public Build build() {
+        return build;
+    }
+
+    @Override
+    public void setStuck(int partition, WorkerReport.@Nullable Stuck event) {
         if (predecessor == null || hasLoaded) {
             stuck.compute(partition, (key, before) -> event);
         }
     }
 
-    void look(long nowMs) {
+    @Override
+    public void look(long nowMs) {
         WorkerProcess old = predecessor;
         if (old != null && ((hasLoaded && old.isIdle()) || nowMs >= handoverEndsMs)) {
             stopPredecessor();
@@ -108,8 +116,11 @@ final class Supervised {
                 crashes.incrementAndGet();
                 LOG.warn("The worker of {} died, and is started again", lane);
             }
+            takesGuests = false;
             process = null;
-            pause(nowMs);
+            if (!running.hadGuests()) {
+                pause(nowMs);
+            }
             noteFailedStart(running);
         } else if (running.isReady()) {
             loadError = null;
@@ -183,10 +194,33 @@ final class Supervised {
         return livedMs > 3 * MAX_PAUSE_MS ? 0 : Math.min(MAX_PAUSE_MS, grownMs);
     }
 
-    @Nullable
-    WorkerProcess ready() {
+    @Override
+    public @Nullable WorkerProcess ready() {
         WorkerProcess old = predecessor;
         return old != null && !hasLoaded && old.isReady() ? old : loaded();
+    }
+
+    /** Until its process first dies. */
+    boolean takesGuests() {
+        return takesGuests;
+    }
+
+    /** Its process, if that is ready for another lane's runs. */
+    @Nullable
+    WorkerProcess admit() {
+        WorkerProcess running = loaded();
+        if (running == null || !takesGuests) {
+            return null;
+        }
+        running.expectGuests();
+        return running;
+    }
+
+    void dismiss(Lane guest) {
+        WorkerProcess running = process;
+        if (running != null) {
+            running.endRunsOf(guest);
+        }
     }
 
     private @Nullable WorkerProcess loaded() {
@@ -194,7 +228,8 @@ final class Supervised {
         return running != null && running.isReady() ? running : null;
     }
 
-    WorkerReport report() {
+    @Override
+    public WorkerReport report() {
         WorkerProcess running = predecessor == null ? loaded() : null;
         double busyShare = running == null ? 0 : running.busyShare();
         return new WorkerReport(
@@ -216,7 +251,8 @@ final class Supervised {
                 .toList();
     }
 
-    void stop() {
+    @Override
+    public void stop() {
         stopPredecessor();
         WorkerProcess running = process;
         if (running != null) {

@@ -1,6 +1,6 @@
 package dev.switchyard.server.worker;
 
-import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.core.timeline.Lane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.feed.LogEntry;
@@ -46,7 +46,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     /** A process that a signal ended has this status plus the signal's number. */
     private static final int SIGNALLED = 128;
 
-    private record Run(int partition, RunListener listener, CommitCheck check) {}
+    private record Run(Task task, RunListener listener, CommitCheck check) {}
 
     private final Settings settings;
     private final Build build;
@@ -66,6 +66,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     private boolean usedLate;
     private volatile boolean keepsDying;
     private volatile boolean dismissed;
+    private volatile boolean hadGuests;
     private volatile @Nullable String lastWords;
     private volatile @Nullable String causeOfDeath;
 
@@ -95,7 +96,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
 
     @Override
     public void open(Task task, Checkpoint from, RunListener listener) {
-        runs.put(task.attempt(), new Run(task.partition(), listener, new CommitCheck(settings, task, build.id())));
+        runs.put(task.attempt(), new Run(task, listener, new CommitCheck(settings, task, build.id())));
         send(Kind.OPEN, task.attempt(), new WorkerMessages.Open(task, from).encode());
         if (ended) {
             end(task.attempt(), null);
@@ -139,6 +140,23 @@ public final class WorkerProcess implements Worker, AutoCloseable {
 
     private void send(Kind kind, long attempt, Bytes body) {
         outbox.add(List.of(new Message(kind, attempt, 0, body)));
+    }
+
+    /** From now on its death blames no lane, unless it names an event. Each then gets a process, where the cause will show. */
+    void expectGuests() {
+        hadGuests = true;
+    }
+
+    boolean hadGuests() {
+        return hadGuests;
+    }
+
+    void endRunsOf(Lane lane) {
+        runs.forEach((attempt, run) -> {
+            if (run.task.lane().equals(lane)) {
+                end(attempt, null);
+            }
+        });
     }
 
     boolean isIdle() {
@@ -187,8 +205,8 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     }
 
     private Message trimmed(Message message) {
-        return message.kind() == Kind.ENTRY && build.readsNumbersOnly()
-                ? new Message(Kind.ENTRY, message.attempt(), message.number(), PartitionEntry.numbersOnly(message.body()))
+        return message.kind() == Kind.ENTRY
+                ? new Message(Kind.ENTRY, message.attempt(), message.number(), build.neededOf(message.body()))
                 : message;
     }
 
@@ -204,7 +222,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
             // Its runs are told below.
         } finally {
             kill();
-            causeOfDeath = dismissed ? null : findCause();
+            causeOfDeath = dismissed || (hadGuests && !usedLate) ? null : findCause();
             ended = true;
             writer.interrupt();
             outbox.clear();
@@ -273,7 +291,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
                 LockSupport.parkNanos(ROOM_LOOK_NS);
             }
         } catch (MalformedException e) {
-            fail(message.attempt(), "its commit for partition " + run.partition + " was refused: " + e.getMessage());
+            fail(message.attempt(), "its commit for partition " + run.task.partition() + " was refused: " + e.getMessage());
         }
     }
 
@@ -283,7 +301,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
                 attempt,
                 run == null || cause == null
                         ? null
-                        : WorkerReport.Stuck.withoutEvent(run.partition, Instant.now(), cause));
+                        : WorkerReport.Stuck.withoutEvent(run.task.partition(), Instant.now(), cause));
     }
 
     private void end(long attempt, WorkerReport.@Nullable Stuck stuck) {

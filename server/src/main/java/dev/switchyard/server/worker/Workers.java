@@ -1,5 +1,6 @@
 package dev.switchyard.server.worker;
 
+import java.util.function.Function;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
@@ -8,7 +9,6 @@ import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.runtime.Loop;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A node's worker processes: one for each version, and one for each other lane while a partition here wants it. */
+/** A node's worker processes: one for each version. Its other lanes run while a log here wants them, in that process if they can. */
 public final class Workers implements AutoCloseable {
     static final int LOOKS_PER_SECOND = 10;
     private static final long IDLE_SHADOW_MS = 30_000;
@@ -27,7 +27,7 @@ public final class Workers implements AutoCloseable {
     private final Settings settings;
     private final LateUses lateUses;
     private final Loop loop = new Loop("workers");
-    private final Map<Lane, Supervised> lanes = new ConcurrentHashMap<>();
+    private final Map<Lane, LaneWorker> lanes = new ConcurrentHashMap<>();
     private final Map<Lane, Long> shadowsWantedAtMs = new ConcurrentHashMap<>();
 
     private boolean released;
@@ -62,21 +62,21 @@ public final class Workers implements AutoCloseable {
         if (lane.shadow()) {
             shadowsWantedAtMs.put(lane, Loop.nowMs());
         }
-        Supervised supervised = lanes.get(lane);
-        return supervised == null ? null : supervised.ready();
+        LaneWorker worker = lanes.get(lane);
+        return worker == null ? null : worker.ready();
     }
 
     /** Records, or with null clears, the event that a lane cannot get past in a partition. */
     public void setStuck(Lane lane, int partition, WorkerReport.@Nullable Stuck stuck) {
-        Supervised supervised = lanes.get(lane);
-        if (supervised != null) {
-            supervised.setStuck(partition, stuck);
+        LaneWorker worker = lanes.get(lane);
+        if (worker != null) {
+            worker.setStuck(partition, stuck);
         }
     }
 
     public List<WorkerReport> reports() {
         return lanes.values().stream()
-                .map(Supervised::report)
+                .map(LaneWorker::report)
                 .sorted(Comparator.comparing(WorkerReport::lane))
                 .toList();
     }
@@ -84,34 +84,60 @@ public final class Workers implements AutoCloseable {
     private void look(ClusterLink link, Runnable onReady) {
         long nowMs = Loop.nowMs();
         shadowsWantedAtMs.values().removeIf(wantedMs -> nowMs - wantedMs > IDLE_SHADOW_MS);
-        Map<Lane, Build> wanted = new HashMap<>();
-        link.builds().forEach((version, build) -> {
-            wanted.put(Lane.owner(version), build);
-            shadowsWantedAtMs.keySet().stream()
-                    .filter(lane -> lane.version().equals(version))
-                    .forEach(lane -> wanted.put(lane, build));
-        });
-        lanes.forEach((lane, supervised) -> {
-            Build build = wanted.get(lane);
-            if (build == null) {
+        Map<String, Build> builds = link.builds();
+        lanes.forEach((lane, worker) -> {
+            if (!builds.containsKey(lane.version()) || (lane.shadow() && !shadowsWantedAtMs.containsKey(lane))) {
                 lanes.remove(lane);
-                supervised.stop();
-            } else if (!build.equals(supervised.build)) {
-                Supervised patched = new Supervised(lane, build, settings, link, lateUses, onReady);
-                patched.succeed(supervised, nowMs);
-                lanes.put(lane, patched);
+                worker.stop();
             }
         });
-        wanted.forEach((lane, build) ->
-                lanes.computeIfAbsent(lane, added -> new Supervised(lane, build, settings, link, lateUses, onReady)));
+        builds.forEach((version, build) -> {
+            Function<Lane, Supervised> apart = lane -> new Supervised(lane, build, settings, link, lateUses, onReady);
+            Supervised owner = keepOwner(Lane.owner(version), build, apart, nowMs);
+            for (Lane lane : shadowsWantedAtMs.keySet()) {
+                if (lane.version().equals(version)) {
+                    keepOther(lane, owner, apart, onReady);
+                }
+            }
+        });
         if (released) {
-            lanes.values().forEach(supervised -> supervised.look(nowMs));
+            lanes.values().forEach(worker -> worker.look(nowMs));
+        }
+    }
+
+    private Supervised keepOwner(Lane lane, Build build, Function<Lane, Supervised> apart, long nowMs) {
+        Supervised earlier = (Supervised) lanes.get(lane);
+        if (earlier != null && earlier.build().equals(build)) {
+            return earlier;
+        }
+        Supervised owner = apart.apply(lane);
+        if (earlier != null) {
+            owner.succeed(earlier, nowMs);
+        }
+        lanes.put(lane, owner);
+        return owner;
+    }
+
+    /** After a patch the old build stops at once, since its totals would count against the new one. */
+    private void keepOther(Lane lane, Supervised owner, Function<Lane, Supervised> apart, Runnable onReady) {
+        LaneWorker earlier = lanes.get(lane);
+        boolean asGuest = GuestLane.suits(lane) && owner.takesGuests();
+        if (earlier == null || !earlier.build().equals(owner.build())) {
+            lanes.put(lane, asGuest ? new GuestLane(lane, owner) : apart.apply(lane));
+            if (earlier != null) {
+                earlier.stop();
+            }
+            onReady.run();
+        } else if (earlier instanceof GuestLane guest && !asGuest) {
+            Supervised own = apart.apply(lane);
+            lanes.put(lane, own);
+            guest.moveTo(own);
         }
     }
 
     @Override
     public void close() {
         loop.close();
-        lanes.values().forEach(Supervised::stop);
+        lanes.values().forEach(LaneWorker::stop);
     }
 }
