@@ -1,10 +1,10 @@
 package dev.switchyard.core.block;
 
-import dev.switchyard.protocol.Encoder;
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import java.math.BigDecimal;
 import java.time.Instant;

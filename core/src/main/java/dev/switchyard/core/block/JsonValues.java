@@ -1,7 +1,5 @@
 package dev.switchyard.core.block;
 
-import dev.switchyard.protocol.Encoder;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -10,6 +8,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +18,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,8 @@ final class JsonValues {
                 .build();
 
         /** A pair of surrogates, a lone one (the group), or any other escape. */
-        private static final Pattern ESCAPE = Pattern.compile("(?i)\\\\ud[89ab]..\\\\ud[c-f]..|(\\\\ud[89a-f]..)|\\\\.");
+        private static final Pattern ESCAPE =
+                Pattern.compile("(?i)\\\\ud[89ab]..\\\\ud[c-f]..|(\\\\ud[89a-f]..)|\\\\.");
 
         static @Nullable Object parse(Bytes json) {
             try {
@@ -43,8 +44,8 @@ final class JsonValues {
                     return whole(JSON.createParser(json.array(), json.offset(), json.length()));
                 } catch (JsonParseException e) {
                     // Earlier releases accepted keys cut inside a character. What is left of it reads as U+FFFD.
-                    return whole(JSON.createParser(
-                            ESCAPE.matcher(text(json)).replaceAll(escape -> escape.group(1) == null ? "$0" : "\uFFFD")));
+                    return whole(JSON.createParser(ESCAPE.matcher(text(json))
+                            .replaceAll(escape -> escape.group(1) == null ? "$0" : "\uFFFD")));
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException("the event's data is not JSON", e);
@@ -112,7 +113,10 @@ final class JsonValues {
             return text.substring(1, text.length() - 1);
         }
         Bytes object = new Encoder().putByte('{').putRaw(quoted).putUtf8(":0}").bytes();
-        return (String) ((Map<?, ?>) Objects.requireNonNull(Parser.parse(object))).keySet().iterator().next();
+        return (String) ((Map<?, ?>) Objects.requireNonNull(Parser.parse(object)))
+                .keySet()
+                .iterator()
+                .next();
     }
 
     private static String text(Bytes json) {

@@ -42,7 +42,16 @@ public sealed interface PartitionEntry {
     /** The entry for a job that reads only each event's series, time and amount. */
     static Bytes numbersOnly(Bytes entry) {
         return decode(entry) instanceof Batch all
-                ? new Batch(all.barrier, all.number, all.latestS, all.trimS, all.advance, all.parked, all.events.numbersOnly(), all.backfill).encode()
+                ? new Batch(
+                                all.barrier,
+                                all.number,
+                                all.latestS,
+                                all.trimS,
+                                all.advance,
+                                all.parked,
+                                all.events.numbersOnly(),
+                                all.backfill)
+                        .encode()
                 : entry;
     }
 

@@ -1,7 +1,5 @@
 package dev.switchyard.core.worker;
 
-import java.util.ArrayList;
-import dev.switchyard.protocol.EventFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.RandomEvents;
@@ -11,7 +9,9 @@ import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

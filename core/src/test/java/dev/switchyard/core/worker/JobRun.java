@@ -1,6 +1,5 @@
 package dev.switchyard.core.worker;
 
-import dev.switchyard.protocol.Bytes;
 import static dev.switchyard.core.RandomEvents.NOW_S;
 
 import dev.switchyard.core.RandomEvents;
@@ -17,6 +16,7 @@ import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.job.Job;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.List;

@@ -52,8 +52,7 @@ final class GuestLane implements LaneWorker {
     public WorkerReport report() {
         WorkerReport shared = host.report();
         List<WorkerReport.Stuck> all = Stream.concat(
-                        shared.stuck().stream().filter(WorkerReport.Stuck::spoilsCommits),
-                        stuck.values().stream())
+                        shared.stuck().stream().filter(WorkerReport.Stuck::spoilsCommits), stuck.values().stream())
                 .toList();
         return new WorkerReport(lane, shared.build(), shared.ready(), shared.loadError(), 0, all, shared.busyShare());
     }

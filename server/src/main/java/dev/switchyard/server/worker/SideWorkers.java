@@ -42,15 +42,6 @@ public final class SideWorkers {
     private final Executor starter;
     private final Map<Build, Shared> running = new HashMap<>();
 
-    public SideWorkers(Settings settings, ClusterLink link, Executor starter) {
-        this(
-                settings,
-                link,
-                new LateUses(
-                        Path.of(System.getProperty("java.io.tmpdir"), "switchyard-" + java.util.UUID.randomUUID())),
-                starter);
-    }
-
     SideWorkers(Settings settings, ClusterLink link, LateUses lateUses, Executor starter) {
         this.lateUses = lateUses;
         this.settings = settings;

@@ -1,6 +1,5 @@
 package dev.switchyard.server.worker;
 
-import dev.switchyard.core.timeline.Lane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.feed.LogEntry;
@@ -8,6 +7,7 @@ import dev.switchyard.core.feed.RunListener;
 import dev.switchyard.core.feed.Worker;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.CommitCheck;
 import dev.switchyard.core.worker.Task;
@@ -291,7 +291,9 @@ public final class WorkerProcess implements Worker, AutoCloseable {
                 LockSupport.parkNanos(ROOM_LOOK_NS);
             }
         } catch (MalformedException e) {
-            fail(message.attempt(), "its commit for partition " + run.task.partition() + " was refused: " + e.getMessage());
+            fail(
+                    message.attempt(),
+                    "its commit for partition " + run.task.partition() + " was refused: " + e.getMessage());
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.switchyard.server.worker;
 
-import java.util.function.Function;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A node's worker processes: one for each version. Its other lanes run while a log here wants them, in that process if they can. */
@@ -31,10 +31,6 @@ public final class Workers implements AutoCloseable {
     private final Map<Lane, Long> shadowsWantedAtMs = new ConcurrentHashMap<>();
 
     private boolean released;
-
-    public Workers(Settings settings) {
-        this(settings, Path.of(System.getProperty("java.io.tmpdir"), "switchyard-" + java.util.UUID.randomUUID()));
-    }
 
     public Workers(Settings settings, Path dataFolder) {
         this.settings = settings;

@@ -34,7 +34,9 @@ class WorkersTest {
             shared.kill();
             WorkerProcess apart = next(workers, SHADOW, shared);
             assertThat(next(workers, OWNER, shared)).isNotSameAs(apart);
-            assertThat(workers.reports()).hasSize(2).allMatch(report -> report.stuck().isEmpty());
+            assertThat(workers.reports())
+                    .hasSize(2)
+                    .allMatch(report -> report.stuck().isEmpty());
 
             build = new Build("v1-b2", null, Map.of());
             WorkerProcess patched = next(workers, SHADOW, apart);

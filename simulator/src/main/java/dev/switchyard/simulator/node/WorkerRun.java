@@ -1,6 +1,5 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.feed.RunListener;
@@ -10,6 +9,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.CommitCheck;
 import dev.switchyard.core.worker.Computation;
 import dev.switchyard.core.worker.JobThreads;
+import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.job.Job;
