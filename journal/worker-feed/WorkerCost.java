@@ -70,14 +70,19 @@ public class WorkerCost {
         for (Thread each : cases) { each.start(); Thread.sleep(37); }
     }
 
-    static WorkerProcess start(String job) throws Exception {
-        Class<? extends Job> type = Map.<String, Class<? extends Job>>of("reads", dev.switchyard.load.DataReadingJob.class, "named", Named.class, "by", By.class, "slow", Slow.class, "multiplies", Multiplies.class).get(job);
-        Path jar = type == null ? null : Files.write(Files.createTempFile("job", ".jar"), JobPacker.pack(type));
+    static final Map<String, Class<? extends Job>> JARS = Map.of("reads", dev.switchyard.load.DataReadingJob.class, "named", Named.class, "by", By.class, "slow", Slow.class, "multiplies", Multiplies.class);
+
+    static Map<String, String> settings(String job) {
         String how = job.equals("dimension") ? "'by':['region']" : "'aggregate':'" + job + "'";
         String defined = String.join(",", IntStream.range(0, 4).mapToObj(m -> "{'name':'ms" + m + "','type':'meter_" + m + "','value':'" + (job.equals("distinct") ? "sku" : "ms") + "'," + how + "}").toList());
-        Map<String, String> settings = type == null && !job.equals("stock") ? Map.of("meters", "[" + defined.replace('\'', '"') + "]") : Map.of();
+        return !JARS.containsKey(job) && !job.equals("stock") ? Map.of("meters", "[" + defined.replace('\'', '"') + "]") : Map.of();
+    }
+
+    static WorkerProcess start(String job) throws Exception {
+        Class<? extends Job> type = JARS.get(job);
+        Path jar = type == null ? null : Files.write(Files.createTempFile("job", ".jar"), JobPacker.pack(type));
         var make = WorkerProcess.class.getConstructors()[0]; // Earlier builds lack the last parameter.
-        Object[] all = {job, SETTINGS, new Build("b", jar == null ? null : "sha", settings), jar, (java.util.function.Consumer<String>) System.out::println};
+        Object[] all = {job, SETTINGS, new Build("b", jar == null ? null : "sha", settings(job)), jar, (java.util.function.Consumer<String>) System.out::println};
         return (WorkerProcess) make.newInstance(Arrays.copyOf(all, make.getParameterCount()));
     }
 

@@ -63,7 +63,7 @@ final class SeriesCells {
     }
 
     private int home(int series) {
-        return (series * multiplier >>> shift) << 1;
+        return ((series * multiplier) >>> shift) << 1;
     }
 
     /**
@@ -101,7 +101,7 @@ final class SeriesCells {
     /** The series' cell, or the empty one in which it belongs. */
     private int find(int series) {
         int at = home(series);
-        while (((seriesOf(cells[at]) ^ series) & -cells[at] >> 63) != 0) {
+        while (((seriesOf(cells[at]) ^ series) & (-cells[at] >> 63)) != 0) {
             at = (at + 2) & (cells.length - 1);
         }
         return at;
