@@ -34,6 +34,7 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
     private final LongSupplier nowMs;
     private final Map<Long, Entry> entries = new HashMap<>();
     private final Set<Kept> kept = ConcurrentHashMap.newKeySet();
+    private final Map<Object, Long> pinnedAtMs = new ConcurrentHashMap<>();
     private long nextId;
     private volatile boolean closed;
 
@@ -75,6 +76,13 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
             throw new UncheckedIOException(e);
         }
         return entry.finish();
+    }
+
+    @Override
+    public Runnable pin() {
+        Object pin = new Object();
+        pinnedAtMs.put(pin, nowMs.getAsLong());
+        return () -> pinnedAtMs.remove(pin);
     }
 
     private synchronized Entry add() {
@@ -123,9 +131,10 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
         if (!kept.isEmpty()) {
             return;
         }
+        long oldestMs = pinnedAtMs.values().stream().reduce(oldestReadMs, Math::min);
         for (Entry entry : all()) {
             State state = entry.state;
-            long idleMs = oldestReadMs - entry.usedMs;
+            long idleMs = oldestMs - entry.usedMs;
             if (state == State.DELETED ? idleMs > LINGER_MS : state == State.DRAFT && idleMs > DRAFT_LINGER_MS) {
                 entry.state = State.GONE;
                 entry.unlink();

@@ -3,9 +3,9 @@ package dev.switchyard.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.core.spill.FileRun;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.RowsGoneException;
-import dev.switchyard.core.spill.Run;
 import dev.switchyard.core.spill.RunWriter;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -29,7 +29,7 @@ class DiskRowFilesTest {
     @Test
     void aDeletedFileStaysForAsLongAsAnOlderReadIsOpen() throws IOException {
         DiskRowFiles files = open(null);
-        Run run = write(files);
+        FileRun run = write(files);
         run.delete();
         nowMs.set(3_600_000);
         files.sweep(1);
@@ -50,7 +50,7 @@ class DiskRowFilesTest {
             name = write(files).write(new Encoder()).bytes();
             files.keep().linkTo(snapshot);
         }
-        Run again = Run.read(new Decoder(name), open(snapshot));
+        FileRun again = FileRun.read(new Decoder(name), open(snapshot));
         assertThat(rowsOf(again)).isEqualTo(ROWS);
 
         assertThat(Folders.list(snapshot, "")).hasSize(1);
@@ -67,11 +67,11 @@ class DiskRowFilesTest {
         return new DiskRowFiles(root.resolve("live"), snapshot, nowMs::get);
     }
 
-    private static Run write(DiskRowFiles files) {
+    private static FileRun write(DiskRowFiles files) {
         return RunWriter.toFile(files).add(new Page(7, Bytes.of(ROWS), false)).finish(new long[0]);
     }
 
-    private static byte[] rowsOf(Run run) {
+    private static byte[] rowsOf(FileRun run) {
         return run.everyPage().toList().get(0).rows().copy();
     }
 }

@@ -1,62 +1,46 @@
 package dev.switchyard.core.ledger;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.ledger.table.Later;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.ledger.table.SpillTable;
-import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.RowDigest;
 import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the base computes for a candidate's buckets of one window: the measure of the candidate's rows, and what takes
  * their place if they are wrong.
  *
- * <p>Both commit the same events at each tick, and a good candidate commits the very same rows. So the candidate's are
- * kept only from the first tick at which the two sides' hashes differ. Until then, one table stands for both.
+ * <p>Both commit the same events at each tick, and a good candidate commits the same totals. So the candidate's are
+ * kept only from the first tick at which the two sides' digests differ. Until then, one table stands for both.
  */
 final class GuardedWindow {
-    private static final Hasher64 HASH = Hashing.komihash5_0(0x6775617264L);
     private static final int LISTED_DIFFERENCES = 100;
     private static final long LEAST_COMPARING_GAP_S = 5;
-    /** Counting a series once, however often it was committed, takes a sort. Past this many rows that is not worth it. */
-    private static final int MOST_ROWS_COUNTED_EXACTLY = 20_000;
+    /** A large comparison's result counts two seconds after it began, and one more for so many rows. */
+    private static final long ROWS_A_SECOND = 1_000_000;
 
-    /** Rows with their number, and the sum of their hashes, which no order of rows or of blocks changes. */
-    record Hashed(Bytes rows, int count, long hash) {
-        static Hashed of(Share share) {
-            Bytes rows = share.own();
-            int count = 0;
-            long hash = 0;
-            int start = rows.offset();
-            for (RowReader row = new RowReader(rows); row.next(); start = row.end()) {
-                hash += HASH.hashBytesToLong(rows.array(), start, row.end() - start);
-                count++;
-            }
-            return new Hashed(rows, count, hash);
-        }
-    }
+    private static final long MOST_COMPARING_S = 8;
 
     /** What the two sides have committed after one tick. */
     private static final class Slice {
         final SpillTable candidate;
         final SpillTable base;
-        long imbalance;
+        RowDigest balance = RowDigest.NONE;
 
         Slice(RowSpace space) {
             candidate = space.shadowTable();
@@ -78,6 +62,11 @@ final class GuardedWindow {
         /** Whether those were unequal. */
         boolean suspect;
 
+        /** When the comparison that is under way counts, and whether it is the window's first. */
+        long resultAtS;
+
+        boolean resultIsFirst;
+
         @Nullable
         Comparison breach;
     }
@@ -92,6 +81,9 @@ final class GuardedWindow {
     private @Nullable SpillTable candidate;
 
     private final TreeMap<Long, Slice> slices = new TreeMap<>();
+    /** Its result is taken at a set log time, so that replicas agree however fast their threads are. */
+    private @Nullable Later<Comparison> underWay;
+
     private Knowledge known = new Knowledge();
 
     GuardedWindow(Window window, Epoch epoch, RowSpace space) {
@@ -102,18 +94,18 @@ final class GuardedWindow {
         base = space.shadowTable();
     }
 
-    void add(long afterS, boolean ofBase, Hashed rows) {
+    void add(long afterS, boolean ofBase, Share rows) {
         Slice slice = slices.computeIfAbsent(afterS, absent -> new Slice(space));
-        (ofBase ? slice.base : slice.candidate).add(Share.all(rows.rows));
-        slice.imbalance += ofBase ? rows.hash : -rows.hash;
-        known.committedRows += ofBase ? rows.count : 0;
+        (ofBase ? slice.base : slice.candidate).add(rows);
+        slice.balance = ofBase ? slice.balance.plus(rows.digest()) : slice.balance.against(rows.digest());
+        known.committedRows += ofBase ? rows.digest().rows() : 0;
     }
 
     /** Adds up the commits through a tick. A side that has yet to make some of them counts as different for now. */
     void foldThrough(long tickS) {
         while (!slices.isEmpty() && slices.firstKey() < tickS) {
             Slice slice = slices.pollFirstEntry().getValue();
-            if (slice.imbalance != 0) {
+            if (slice.balance.hash() != 0) {
                 known.suspect = true;
                 candidate = candidate != null ? candidate : space.copyOf(base.rows());
             }
@@ -135,7 +127,12 @@ final class GuardedWindow {
      * @return what is worth showing of the result, if anything
      */
     @Nullable
-    Comparison compareIfDue(long bothS, Settings settings) {
+    Comparison compareIfDue(long bothS, long timeS, Settings settings) {
+        if (underWay != null && timeS < known.resultAtS) {
+            return null;
+        }
+        Comparison ended = underWay == null ? null : take(underWay.get(), known.resultIsFirst);
+        underWay = null;
         boolean whole = bothS >= settings.sealsAtS(window);
         boolean closed = bothS >= settings.closesAtS(window);
         boolean smallest = window.sizeS() == settings.smallestS();
@@ -149,23 +146,37 @@ final class GuardedWindow {
                 ? first || known.stale
                 : bothS >= known.foldedS && (first || (known.suspect && telling && rested));
         if (!due) {
-            return null;
+            return ended;
         }
-        Comparison found = compare(Math.min(bothS, settings.sealsAtS(window)));
         known.comparedAtS = bothS;
         known.stale = false;
         known.suspect = false;
+        long asOfS = Math.min(bothS, settings.sealsAtS(window));
+        boolean large = known.committedRows > Differences.MOST_ROWS_AT_ONCE;
+        if (large && candidate == null) {
+            return take(Differences.none(window, epoch, terms.base(), asOfS, known.committedRows), first);
+        }
+        RunSet own = Objects.requireNonNullElse(candidate, base).rows();
+        RunSet expected = base.rows();
+        Supplier<Comparison> work =
+                () -> Differences.between(window, epoch, terms.base(), asOfS, own, expected, LISTED_DIFFERENCES);
+        if (!large) {
+            return take(work.get(), first);
+        }
+        underWay = space.later(work);
+        known.resultAtS = timeS + Math.min(MOST_COMPARING_S, 2 + known.committedRows / ROWS_A_SECOND);
+        known.resultIsFirst = first;
+        return ended;
+    }
+
+    private @Nullable Comparison take(Comparison found, boolean first) {
         known.breach = found.forbidden() > 0 ? found.listing(1) : null;
         return first || found.differing() > 0 ? found : null;
     }
 
-    private Comparison compare(long asOfS) {
-        if (candidate == null && known.committedRows > MOST_ROWS_COUNTED_EXACTLY) {
-            int rows = (int) Math.min(Integer.MAX_VALUE, known.committedRows);
-            return new Comparison(window, epoch.number(), terms.base(), true, asOfS, rows, 0, 0, 0, List.of());
-        }
-        RunSet own = Objects.requireNonNullElse(candidate, base).rows();
-        return Differences.between(window, epoch, terms.base(), asOfS, own, base.rows(), LISTED_DIFFERENCES);
+    /** Whether nothing that is known or being worked out keeps it from sealing. */
+    boolean mayPass() {
+        return known.breach == null && underWay == null;
     }
 
     /** Whether these rows would pass, in a window that is complete. */
@@ -200,6 +211,7 @@ final class GuardedWindow {
         known.stale = rows != null;
         known.suspect = rows != null;
         known.breach = null;
+        underWay = null;
     }
 
     void discard() {
@@ -215,6 +227,10 @@ final class GuardedWindow {
 
     void write(Encoder out) {
         base.write(out.putJson(known));
+        out.putBoolean(underWay != null);
+        if (underWay != null) {
+            out.putJson(underWay.get());
+        }
         out.putBoolean(candidate != null);
         if (candidate != null) {
             candidate.write(out);
@@ -223,7 +239,7 @@ final class GuardedWindow {
     }
 
     private static void write(Map.Entry<Long, Slice> slice, Encoder out) {
-        out.putVarint(slice.getKey()).putFixed(slice.getValue().imbalance);
+        out.putVarint(slice.getKey()).putFixed(slice.getValue().balance.hash());
         slice.getValue().candidate.write(out);
         slice.getValue().base.write(out);
     }
@@ -231,11 +247,12 @@ final class GuardedWindow {
     void read(Decoder in) {
         known = in.getJson(Knowledge.class);
         base.read(in);
+        underWay = in.getBoolean() ? Later.done(in.getJson(Comparison.class)) : null;
         candidate = in.getBoolean() ? space.shadowTable().read(in) : null;
         for (int left = in.getInt(); left > 0; left--) {
             Slice slice = new Slice(space);
             slices.put(in.getVarint(), slice);
-            slice.imbalance = in.getFixed();
+            slice.balance = new RowDigest(in.getFixed(), 0);
             slice.candidate.read(in);
             slice.base.read(in);
         }

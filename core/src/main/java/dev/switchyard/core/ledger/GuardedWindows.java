@@ -39,11 +39,6 @@ final class GuardedWindows {
     /** The guards that have windows to clear, or may get some. */
     private final Map<Long, GuardTerms> guards = new TreeMap<>();
 
-    /** A commit mostly gives each size the same rows. */
-    private @Nullable Share lastShare;
-
-    private GuardedWindow.@Nullable Hashed lastHashed;
-
     GuardedWindows(Settings settings, Progress progress, RowSpace space, Findings findings) {
         this.settings = settings;
         this.progress = progress;
@@ -66,16 +61,8 @@ final class GuardedWindows {
         }
         boolean ofBase = commit.lane().equals(terms.baseLane());
         if (ofBase || commit.lane().equals(Lane.owner(terms.candidate()))) {
-            open(window).add(commit.fromS(), ofBase, hashed(rows));
+            open(window).add(commit.fromS(), ofBase, rows);
         }
-    }
-
-    private GuardedWindow.Hashed hashed(Share rows) {
-        if (lastHashed == null || !rows.equals(lastShare)) {
-            lastShare = rows;
-            lastHashed = GuardedWindow.Hashed.of(rows);
-        }
-        return lastHashed;
     }
 
     private GuardedWindow open(Window window) {
@@ -128,8 +115,6 @@ final class GuardedWindows {
      *     will be, and the greatest value if that tick is not yet known
      */
     void settle(ToLongFunction<String> replacedThroughS) {
-        lastShare = null;
-        lastHashed = null;
         discardIf(each -> progress.isSealed(each.window));
         for (GuardTerms terms : guards.values()) {
             long replacedS = replacedThroughS.applyAsLong(terms.candidate());
@@ -148,11 +133,11 @@ final class GuardedWindows {
         for (GuardedWindow each : windows.values()) {
             if (each.terms.number() == terms.number()) {
                 each.foldThrough(Math.min(foldableS, Math.max(bothS, progress.timeS() - PAIRING_S)));
-                Comparison found = each.compareIfDue(bothS, settings);
+                Comparison found = each.compareIfDue(bothS, progress.timeS(), settings);
                 if (found != null) {
                     findings.add(progress.shard(), found);
                 }
-                clearedS = each.breach() == null ? clearedS : Math.min(clearedS, settings.sealsAtS(each.window) - 1);
+                clearedS = each.mayPass() ? clearedS : Math.min(clearedS, settings.sealsAtS(each.window) - 1);
             }
         }
         return clearedS;

@@ -144,10 +144,11 @@ public final class LedgerState {
         }
         // The earlier chunks are read twice, since they may not fit in memory together.
         List<Checked> shares = new ArrayList<>();
-        if (earlier.chunks().filter(each -> !check(each, new ArrayList<>())).next() == null && check(chunk, shares)) {
+        if (earlier.chunks().filter(each -> !check(each, new ArrayList<>())).next() == null
+                && check(Chunk.of(chunk), shares)) {
             earlier.chunks().forEach(each -> {
                 List<Checked> own = new ArrayList<>();
-                each.blocks().forEach(block -> divide(each, block, own));
+                each.blocks().forEach(block -> divide(each.commit(), block, own));
                 own.forEach(share -> add(chunk, share));
                 space.maintain();
             });
@@ -158,7 +159,8 @@ public final class LedgerState {
     }
 
     /** Refuses the chunk's commit unless all its rows can be added, as the shares that it lists. */
-    private boolean check(Commit chunk, List<Checked> shares) {
+    private boolean check(Chunk whole, List<Checked> shares) {
+        Commit chunk = whole.commit();
         if (!chunk.applies()) {
             refuse(chunk, "its rows are malformed");
             if (hasOnlyAmendmentsMalformed(chunk)) {
@@ -167,7 +169,7 @@ public final class LedgerState {
             }
             return false;
         }
-        for (Commit.Block block : chunk.blocks()) {
+        for (Chunk.Block block : whole.blocks()) {
             if (!divide(chunk, block, shares)) {
                 refuse(chunk, "it has rows that are not its own");
                 return false;
@@ -188,26 +190,27 @@ public final class LedgerState {
     /** The lane's cursor stays, so its worker makes the commit again. */
     private void refuse(Commit commit, String cause) {
         refusedCommits++;
-        alarm.accept("refused the commit of " + commit.lane() + " for partition " + commit.partition() + " at "
+        alarm.accept("refused the commit of " + commit.lane() + " for log " + commit.partition() + " at "
                 + Instant.ofEpochSecond(commit.toS()) + ": " + cause);
     }
 
     /** Gives each row to the windows in which the lane has its bucket. Returns false if some row has none. */
-    private boolean divide(Commit commit, Commit.Block block, List<Checked> shares) {
+    private boolean divide(Commit commit, Chunk.Block block, List<Checked> shares) {
         Window smallest = new Window(settings.smallestS(), block.windowStartS());
         if (smallest.startS() > commit.toS() || commit.fromS() >= settings.sealsAtS(smallest)) {
             return false;
         }
         BucketSet all = progress.routing().share(commit.lane(), smallest.startS(), settings);
-        // Reading the rows is most of what a commit costs, and outside a ramp it could tell nothing.
-        BucketSet present = ownsAll(commit.lane(), smallest) ? BucketSet.ALL : Share.bucketsIn(block.rows());
+        // Outside a ramp, reading a small block could tell nothing.
+        BucketSet present =
+                ownsAll(commit.lane(), smallest) ? BucketSet.ALL : block.rows().present();
         if (!all.containsAll(present)) {
             return false;
         }
         for (Window window : windowsAround(commit.lane(), smallest)) {
-            Share share = Share.of(block.rows(), present, bucketsOf(commit.lane(), window));
-            if (share != null) {
-                shares.add(new Checked(window, share));
+            BucketSet wanted = bucketsOf(commit.lane(), window);
+            if (!block.rows().isEmpty() && !wanted.intersection(present).isEmpty()) {
+                shares.add(new Checked(window, block.rows().only(wanted)));
             }
         }
         return true;

@@ -2,10 +2,12 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.ledger.table.Later;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.ledger.table.SpillTable;
-import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.rows.RowDigest;
+import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** The ledger's side of shadow runs. It keeps both sides of each comparison to itself, so it never touches a total. */
@@ -39,6 +42,7 @@ final class Shadows {
             long openedAfterS,
             SpillTable owners,
             SpillTable shadow,
+            Balance balance,
             Map<Integer, Comparison> parts) {
         ShardReportReply.Awaited name() {
             return new ShardReportReply.Awaited(window, lane.version());
@@ -50,11 +54,31 @@ final class Shadows {
         }
     }
 
+    /** The owners' digest against the shadow's. */
+    private static final class Balance {
+        RowDigest digest = RowDigest.NONE;
+        long allRows;
+
+        /** Release 0.2 kept none, so its rows count as different. */
+        static Balance read(Decoder in, boolean stored) {
+            Balance read = new Balance();
+            read.digest = stored ? new RowDigest(in.getFixed(), in.getVarint()) : new RowDigest(1, 0);
+            read.allRows = stored ? in.getVarint() : 0;
+            return read;
+        }
+
+        void write(Encoder out) {
+            out.putFixed(digest.hash()).putVarint(digest.rows()).putVarint(allRows);
+        }
+    }
+
+    private record Ended(Lane lane, Later<Comparison> result) {}
+
     private final Settings settings;
     private final boolean isRoot;
     private final RowSpace space;
     private final List<Pending> pending = new ArrayList<>();
-    private final ArrayDeque<Comparison> finished = new ArrayDeque<>();
+    private final ArrayDeque<Ended> finished = new ArrayDeque<>();
 
     Shadows(Settings settings, boolean isRoot, RowSpace space) {
         this.space = space;
@@ -73,6 +97,7 @@ final class Shadows {
                         fromS,
                         space.shadowTable(),
                         space.shadowTable(),
+                        new Balance(),
                         new TreeMap<>()));
             }
         }
@@ -88,15 +113,20 @@ final class Shadows {
     }
 
     boolean isDrained(Lane lane) {
-        return pending.stream().noneMatch(each -> each.lane.equals(lane));
+        return pending.stream().noneMatch(each -> each.lane.equals(lane))
+                && finished.stream().noneMatch(each -> each.lane.equals(lane) && !each.result.isDone());
     }
 
     /** Takes an owner's or a shadow's rows from before a window's close. */
     void add(Window window, Epoch epoch, Lane from, Share rows) {
         for (Pending each : pending) {
             if (each.window.equals(window) && (!from.shadow() || each.lane.equals(from))) {
-                BucketSet both = epoch.buckets(each.lane).intersection(rows.buckets());
-                (from.shadow() ? each.shadow : each.owners).add(new Share(rows.rows(), both));
+                Share both = rows.only(epoch.buckets(each.lane));
+                (from.shadow() ? each.shadow : each.owners).add(both);
+                Balance balance = each.balance;
+                balance.digest =
+                        from.shadow() ? balance.digest.against(both.digest()) : balance.digest.plus(both.digest());
+                balance.allRows += both.digest().rows();
             }
         }
     }
@@ -134,14 +164,7 @@ final class Shadows {
         Epoch epoch = routing.at(each.window.startS());
         String version = each.lane.version();
         if (ownersDone && lowestCursorS.applyAsLong(each.lane) >= closesAtS) {
-            finish(Differences.between(
-                    each.window,
-                    epoch,
-                    version,
-                    closesAtS,
-                    each.owners.rows(),
-                    each.shadow.rows(),
-                    LISTED_DIFFERENCES));
+            finish(each.lane, result(each, epoch, closesAtS));
             return true;
         }
         boolean givesUp = timeS > givesUpAtS(each.window);
@@ -149,6 +172,21 @@ final class Shadows {
             finish(new Comparison(each.window, epoch.number(), version, false, closesAtS, 0, 0, 0, 0, List.of()));
         }
         return givesUp;
+    }
+
+    /** No state depends on the result, so a large one may take its time. */
+    private Later<Comparison> result(Pending each, Epoch epoch, long asOfS) {
+        Window window = each.window;
+        String version = each.lane.version();
+        RowDigest digest = each.balance.digest;
+        if (digest.hash() == 0 && digest.rows() > Differences.MOST_ROWS_AT_ONCE) {
+            return Later.done(Differences.none(window, epoch, version, asOfS, digest.rows()));
+        }
+        RunSet owners = each.owners.rows();
+        RunSet shadow = each.shadow.rows();
+        Supplier<Comparison> work =
+                () -> Differences.between(window, epoch, version, asOfS, owners, shadow, LISTED_DIFFERENCES);
+        return each.balance.allRows > 2L * Differences.MOST_ROWS_AT_ONCE ? space.later(work) : Later.done(work.get());
     }
 
     private long givesUpAtS(Window window) {
@@ -165,22 +203,31 @@ final class Shadows {
     }
 
     private void finish(Comparison comparison) {
-        finished.add(comparison);
+        finish(Lane.shadowOf(comparison.version()), Later.done(comparison));
+    }
+
+    private void finish(Lane lane, Later<Comparison> result) {
+        finished.add(new Ended(lane, result));
         if (finished.size() > KEPT) {
             finished.remove();
         }
     }
 
     List<Comparison> comparisons() {
-        return List.copyOf(finished);
+        return finished.stream()
+                .map(Ended::result)
+                .takeWhile(Later::isDone)
+                .map(Later::get)
+                .toList();
     }
 
     void write(Encoder out) {
-        out.putList(finished, out::putJson);
+        out.putList(finished, each -> out.putJson(each.result.get()));
         out.putList(pending, each -> {
             out.putJson(each.window).putJson(each.lane).putVarint(each.openedAfterS);
             each.owners.write(out);
             each.shadow.write(out);
+            each.balance.write(out);
             if (isRoot) {
                 out.putList(
                         each.parts.entrySet(),
@@ -190,13 +237,14 @@ final class Shadows {
     }
 
     void read(Decoder in) {
-        finished.addAll(in.getList(each -> each.getJson(Comparison.class)));
+        in.getList(each -> each.getJson(Comparison.class)).forEach(this::finish);
         pending.addAll(in.getList(each -> new Pending(
                 each.getJson(Window.class),
                 each.getJson(Lane.class),
                 each.getVarint(),
                 space.shadowTable().read(each),
                 space.shadowTable().read(each),
+                Balance.read(each, !space.hasRowsInline()),
                 parts(each))));
     }
 

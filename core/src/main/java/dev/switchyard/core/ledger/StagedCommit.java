@@ -2,20 +2,36 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.rows.Commit;
-import dev.switchyard.core.spill.Run;
+import dev.switchyard.core.spill.FileRun;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The chunks of a commit whose last is still to come. They wait in files, since a commit may be larger than the heap. */
+/**
+ * The chunks of a commit whose last is still to come. Each is grouped as it arrives, so that the last one keeps no read
+ * waiting. Those for which the heap has no room wait in files.
+ */
 final class StagedCommit {
+    /** It has one of the two. */
+    private record Kept(@Nullable Chunk onHeap, @Nullable FileRun file) {
+        Chunk chunk() {
+            return onHeap != null
+                    ? onHeap
+                    : Chunk.of(Commit.read(new Decoder(Objects.requireNonNull(
+                                    Objects.requireNonNull(file).everyPage().next())
+                            .rows())));
+        }
+    }
+
     private final RowSpace space;
-    private final List<Run> chunks = new ArrayList<>();
+    private final List<Kept> chunks = new ArrayList<>();
     private int partition;
     private long attempt;
+    private long heapBytes;
 
     StagedCommit(RowSpace space) {
         this.space = space;
@@ -34,36 +50,41 @@ final class StagedCommit {
     }
 
     void add(Commit chunk) {
-        Encoder out = new Encoder(chunk.bytes());
-        chunk.write(out);
-        keep(space.stash(out.bytes()), chunk);
+        // Its rows, and their grouped copy.
+        long bytes = 2L * chunk.bytes();
+        if (space.tryStage(bytes)) {
+            heapBytes += bytes;
+            keep(new Kept(Chunk.of(chunk).prepared(), null), chunk);
+        } else {
+            Encoder out = new Encoder(chunk.bytes());
+            chunk.write(out);
+            keep(new Kept(null, space.stash(out.bytes())), chunk);
+        }
     }
 
-    private void keep(Run stored, Commit chunk) {
-        chunks.add(stored);
+    private void keep(Kept kept, Commit chunk) {
+        chunks.add(kept);
         partition = chunk.partition();
         attempt = chunk.attempt();
     }
 
-    Source<Commit> chunks() {
-        return Source.<Run>of(chunks).map(StagedCommit::load);
-    }
-
-    private static Commit load(Run stored) {
-        return Commit.read(
-                new Decoder(Objects.requireNonNull(stored.everyPage().next()).rows()));
+    Source<Chunk> chunks() {
+        return Source.<Kept>of(chunks).map(Kept::chunk);
     }
 
     void discard() {
-        chunks.forEach(Run::delete);
+        space.tryStage(-heapBytes);
+        chunks.stream().map(Kept::file).filter(Objects::nonNull).forEach(FileRun::delete);
     }
 
     void write(Encoder out) {
-        out.putList(chunks, stored -> {
+        out.putList(chunks, kept -> {
             if (space.hasRowsInline()) {
-                load(stored).write(out);
+                kept.chunk().commit().write(out);
+            } else if (kept.file == null) {
+                kept.chunk().commit().write(out.putBoolean(true));
             } else {
-                stored.write(out);
+                kept.file.write(out.putBoolean(false));
             }
         });
     }
@@ -71,11 +92,11 @@ final class StagedCommit {
     static StagedCommit read(Decoder in, RowSpace space) {
         StagedCommit staged = new StagedCommit(space);
         for (int left = in.getInt(); left > 0; left--) {
-            if (space.hasRowsInline()) {
+            if (space.hasRowsInline() || in.getBoolean()) {
                 staged.add(Commit.read(in));
             } else {
-                Run stored = Run.read(in, space.files());
-                staged.keep(stored, load(stored));
+                Kept kept = new Kept(null, FileRun.read(in, space.files()));
+                staged.keep(kept, kept.chunk().commit());
             }
         }
         return staged;

@@ -38,14 +38,17 @@ public final class RowReader {
 
     /** One tenant's rows of a block. */
     public static Bytes rowsOf(String tenant, Bytes block) {
-        byte[] name = tenant.getBytes(UTF_8);
         Encoder own = new Encoder();
+        copyRowsOf(tenant.getBytes(UTF_8), block, own);
+        return own.bytes();
+    }
+
+    public static void copyRowsOf(byte[] tenant, Bytes block, Encoder out) {
         for (RowReader row = new RowReader(block); row.next(); ) {
-            if (row.isOf(name)) {
-                row.copyTo(own);
+            if (row.isOf(tenant)) {
+                row.copyTo(out);
             }
         }
-        return own.bytes();
     }
 
     public boolean next() {
@@ -154,6 +157,16 @@ public final class RowReader {
                 : one.compare(one.meterOffset, one.meterLength, other.array(), other.meterOffset, other.meterLength);
     }
 
+    public boolean isOf(Bytes tenant) {
+        return tenantLength == tenant.length()
+                && compare(tenantOffset, tenantLength, tenant.array(), tenant.offset(), tenantLength) == 0;
+    }
+
+    /** Eight of the tenant's letters, from a depth on, as an unsigned number that keeps the order of {@link #compare}. */
+    public long tenantWord(int depth) {
+        return SeriesSort.ranksAt(array(), tenantOffset + depth, tenantLength - depth);
+    }
+
     /** Names are short, and for those this is quicker than the library's call. */
     private int compare(int offset, int length, byte[] other, int otherOffset, int otherLength) {
         byte[] own = array();
@@ -200,7 +213,8 @@ public final class RowReader {
     }
 
     public boolean isOf(byte[] tenant) {
-        return Arrays.equals(array(), tenantOffset, tenantOffset + tenantLength, tenant, 0, tenant.length);
+        return tenantLength == tenant.length
+                && Arrays.equals(array(), tenantOffset, tenantOffset + tenantLength, tenant, 0, tenant.length);
     }
 
     public String tenant() {

@@ -14,6 +14,7 @@ final class SeriesSort {
 
     private static final int MOST_LETTERS = 6;
     private static final int DIGIT_BITS = 11;
+    private static final int MOST_FOR_INSERTION = 8;
     private static final int LEAST_FOR_RADIX = 1024;
     private static final long HIGH_BITS = 0x8080808080808080L;
     private static final long RANK_OFFSETS = 0x0101010101010101L * RowKey.rank((byte) 0);
@@ -72,10 +73,44 @@ final class SeriesSort {
                 until++;
             }
             boolean goesOn = (key & ((1 << LENGTH_BITS) - 1)) > letters;
-            if (until - from > 1 && (goesOn || !tie.inKey)) {
+            if (until - from == 1 || (!goesOn && tie.inKey)) {
+                continue;
+            }
+            if (until - from <= MOST_FOR_INSERTION) {
+                insert(from, until, goesOn && !tie.inKey ? depth + letters : -1);
+            } else {
                 ties.push(goesOn ? new Tie(from, until, tie.inKey, depth + letters) : new Tie(from, until, true, 0));
             }
         }
+    }
+
+    /** @param tenantDepth how many letters the tenants share; negative if they are equal */
+    private void insert(int from, int until, int tenantDepth) {
+        for (int next = from + 1; next < until; next++) {
+            long moved = order[next];
+            int row = rowAt(next);
+            int at = next;
+            for (; at > from && compare(rowAt(at - 1), row, tenantDepth) > 0; at--) {
+                order[at] = order[at - 1];
+            }
+            order[at] = moved;
+        }
+    }
+
+    private int compare(int row, int other, int tenantDepth) {
+        int byTenant = tenantDepth < 0 ? 0 : compare(name(row, false), name(other, false), tenantDepth);
+        return byTenant != 0 ? byTenant : compare(name(row, true), name(other, true), 0);
+    }
+
+    private int compare(long name, long other, int fromDepth) {
+        for (int depth = fromDepth; depth < (int) name && depth < (int) other; depth += Long.BYTES) {
+            long ranks = ranksAt(bytes, (int) (name >>> 32) + depth, (int) name - depth);
+            long otherRanks = ranksAt(bytes, (int) (other >>> 32) + depth, (int) other - depth);
+            if (ranks != otherRanks) {
+                return Long.compareUnsigned(ranks, otherRanks);
+            }
+        }
+        return (int) name - (int) other;
     }
 
     private int sharedLetters(Tie tie) {
@@ -86,9 +121,14 @@ final class SeriesSort {
             long name = name(rowAt(i), tie.inKey);
             int at = (int) (name >>> 32) + tie.depth;
             int most = Math.min(shared, (int) name - tie.depth);
-            for (shared = 0; shared < most && bytes[at + shared] == bytes[firstAt + shared]; ) {
-                shared++;
+            for (shared = 0; shared < most; shared += Long.BYTES) {
+                long differing = ranksAt(bytes, at + shared, Long.BYTES) ^ ranksAt(bytes, firstAt + shared, Long.BYTES);
+                if (differing != 0) {
+                    shared += Long.numberOfLeadingZeros(differing) / Byte.SIZE;
+                    break;
+                }
             }
+            shared = Math.min(shared, most);
         }
         return shared;
     }
@@ -109,14 +149,21 @@ final class SeriesSort {
     }
 
     private long lettersAt(int at, int left) {
-        int own = Math.min(left, letters);
+        return ranksAt(bytes, at, left) >>> (Long.SIZE - letters * Byte.SIZE) << LENGTH_BITS
+                | Math.min(left, letters + 1);
+    }
+
+    /** The ranks of the first eight letters of so many, the first one highest, and padded with zeros. */
+    static long ranksAt(byte[] bytes, int at, int left) {
+        if (left <= 0) {
+            return 0;
+        }
         long word = Long.reverseBytes(
                 at <= bytes.length - Long.BYTES
                         ? Decoder.fixedAt(bytes, at)
                         : Decoder.fixedAt(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0));
         long ranks = ((word & ~HIGH_BITS) + RANK_OFFSETS) ^ (word & HIGH_BITS);
-        long padded = ranks & ~(-1L >>> (own * Byte.SIZE));
-        return padded >>> (Long.SIZE - letters * Byte.SIZE) << LENGTH_BITS | Math.min(left, letters + 1);
+        return left >= Long.BYTES ? ranks : ranks & ~(-1L >>> (left * Byte.SIZE));
     }
 
     private void sortByDigits(int from, int until) {

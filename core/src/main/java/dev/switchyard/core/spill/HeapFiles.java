@@ -46,7 +46,19 @@ public final class HeapFiles implements RowFiles {
 
     @Override
     public synchronized Stored open(long id) {
-        return new HeapFile(id, Objects.requireNonNull(files.get(id)), () -> remove(id));
+        return new File(id, Objects.requireNonNull(files.get(id)), this);
+    }
+
+    private record File(long id, Bytes bytes, HeapFiles owner) implements Stored {
+        @Override
+        public Bytes read(long offset, int length) {
+            return new Bytes(bytes.array(), bytes.offset() + (int) offset, length);
+        }
+
+        @Override
+        public void delete() {
+            owner.remove(id);
+        }
     }
 
     private synchronized void remove(long id) {

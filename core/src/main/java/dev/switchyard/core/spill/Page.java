@@ -72,6 +72,11 @@ public record Page(int bucket, Bytes rows, boolean sorted) {
         return new Page(first.bucket(), block, false);
     }
 
+    /** As {@link #cut}, but it does not read a block that is small enough. */
+    public static Source<Bytes> pieces(Bytes block, int pieceBytes) {
+        return block.isEmpty() || block.length() > pieceBytes ? cut(block, pieceBytes) : Source.of(List.of(block));
+    }
+
     /** Cuts a block at the ends of rows, into pieces of a little over that size. */
     public static Source<Bytes> cut(Bytes block, int pieceBytes) {
         RowReader row = new RowReader(block);

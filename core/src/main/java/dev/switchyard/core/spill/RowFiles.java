@@ -22,6 +22,11 @@ public interface RowFiles {
 
     Draft create();
 
+    /** Files that are deleted from now on stay readable, until some thread runs the result. */
+    default Runnable pin() {
+        return () -> {};
+    }
+
     /** A file of the snapshot that is being read, by the id that it had then. */
     Stored open(long id);
 }

@@ -1,6 +1,6 @@
 package dev.switchyard.core.spill;
 
-import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.rows.RowSums;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ public final class RowSorter implements AutoCloseable {
     private final boolean spills;
     private final Map<Integer, Encoder> buffered = new TreeMap<>();
     private final Set<Integer> summed = new HashSet<>();
-    private final List<Run> runs = new ArrayList<>();
+    private final List<FileRun> runs = new ArrayList<>();
     private long bufferedBytes;
     private int mergedRuns;
 
@@ -42,8 +42,11 @@ public final class RowSorter implements AutoCloseable {
 
     /** Quicker, for a group that gets each series only once. */
     public void addUnique(int group, Bytes block) {
-        Page.cut(block, BUFFER_BYTES / 2).forEach(piece -> {
-            buffered.computeIfAbsent(group, first -> new Encoder(0)).putRaw(piece);
+        Page.pieces(block, BUFFER_BYTES / 2).forEach(piece -> {
+            buffered.computeIfAbsent(
+                            group,
+                            first -> new Encoder(runs.isEmpty() || !buffered.isEmpty() ? 0 : BUFFER_BYTES + Page.BYTES))
+                    .putRaw(piece);
             bufferedBytes += GROUP_BYTES + piece.length();
             if (spills && bufferedBytes >= BUFFER_BYTES) {
                 spill();
@@ -55,18 +58,19 @@ public final class RowSorter implements AutoCloseable {
         runs.add(write(sortBuffer()));
         buffered.clear();
         bufferedBytes = 0;
-        List<Run> small = runs.subList(mergedRuns, runs.size());
+        List<FileRun> small = runs.subList(mergedRuns, runs.size());
         if (small.size() == FAN_IN) {
-            Run merged = write(PageMerge.of(small.stream().map(Run::everyPage).toList()));
-            small.forEach(Run::delete);
+            FileRun merged =
+                    write(PageMerge.of(small.stream().map(FileRun::everyPage).toList()));
+            small.forEach(FileRun::delete);
             small.clear();
             runs.add(merged);
             mergedRuns++;
         }
     }
 
-    private Run write(Source<Page> pages) {
-        return RunWriter.toFile(files).addAll(pages).finish(new long[0]);
+    private FileRun write(Source<Page> pages) {
+        return RunWriter.unmarked(files).addAll(pages).finish(new long[0]);
     }
 
     private Source<Page> sortBuffer() {
@@ -78,9 +82,7 @@ public final class RowSorter implements AutoCloseable {
             if (!summed.contains(group)) {
                 return Source.of(Page.sorted(group, rows));
             }
-            RowTable sums = new RowTable();
-            sums.addAll(rows);
-            return Source.of(Page.sorted(group, sums.encode()));
+            return Source.of(Page.sorted(group, new RowSums().of(rows)));
         });
     }
 
@@ -90,25 +92,25 @@ public final class RowSorter implements AutoCloseable {
             return sortBuffer();
         }
         spill();
-        return PageMerge.of(runs.stream().map(Run::everyPage).toList());
+        return PageMerge.of(runs.stream().map(FileRun::everyPage).toList());
     }
 
     /** About what it holds while its pages are read. */
     public long memoryBytes() {
         return 3 * bufferedBytes
                 + runs.stream()
-                        .mapToLong(run -> 3L * Page.BYTES + run.indexBytes())
+                        .mapToLong(run -> 3L * Page.BYTES + run.memoryBytes())
                         .sum();
     }
 
     public long fileBytes() {
-        return runs.stream().mapToLong(Run::bytes).sum();
+        return runs.stream().mapToLong(FileRun::bytes).sum();
     }
 
     /** Leaves it empty. */
     @Override
     public void close() {
-        runs.forEach(Run::delete);
+        runs.forEach(FileRun::delete);
         runs.clear();
         mergedRuns = 0;
         buffered.clear();

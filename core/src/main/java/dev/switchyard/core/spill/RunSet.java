@@ -13,11 +13,11 @@ import java.util.List;
  *
  * @param loose blocks in no order
  */
-public record RunSet(List<Run> runs, List<Bytes> loose) implements Rows {
+public record RunSet(List<RunPart> runs, List<Bytes> loose) implements Rows {
     public static final RunSet NONE = new RunSet(List.of(), List.of());
 
     /** A run of this size has a few rows in each page, and a tenant's read searches so much in a fraction of a millisecond. */
-    public static final int LOOSE_BYTES = 900 * 1024;
+    public static final int LOOSE_BYTES = 512 * 1024;
 
     public static RunSet join(List<RunSet> parts) {
         return new RunSet(
@@ -44,39 +44,43 @@ public record RunSet(List<Run> runs, List<Bytes> loose) implements Rows {
 
     @Override
     public Source<Page> pages(BucketSet buckets) {
-        return PageMerge.of(grouped().stream().map(run -> run.pages(buckets)).toList());
-    }
-
-    private List<Run> grouped() {
-        List<Run> all = new ArrayList<>(runs);
+        List<Source<Page>> sources = new ArrayList<>();
+        runs.forEach(run -> sources.add(run.pages(buckets)));
         Encoder gathered = new Encoder();
         for (int i = 0; i < loose.size(); i++) {
             gathered.putRaw(loose.get(i));
             if (gathered.size() >= LOOSE_BYTES || (i == loose.size() - 1 && gathered.size() > 0)) {
-                all.add(Grouping.byBucket(gathered.bytes()));
+                sources.add(new HeapRun(gathered.bytes()).pages(buckets));
                 gathered.truncate(0);
             }
         }
-        return all;
+        return PageMerge.of(sources);
     }
 
     @Override
     public Source<Bytes> of(String tenant) {
         int bucket = Partitioner.bucket(tenant);
+        byte[] name = Bytes.utf8(tenant).copy();
+        byte[] mark = Page.mark(Bytes.of(name));
+        Encoder unsorted = new Encoder();
         List<Source<Page>> sources = new ArrayList<>();
-        for (Run run : runs) {
-            sources.add(run.pagesOf(tenant)
-                    .map(page -> new Page(bucket, RowReader.rowsOf(tenant, page.rows()), page.sorted())));
+        for (RunPart part : runs) {
+            PageCursor pages =
+                    new PageCursor(part.buckets.contains(bucket) ? part.run.pagesOf(bucket, mark) : Source.empty());
+            if (pages.isSortedIn(bucket)) {
+                sources.add(pages.sorted(bucket).map(rows -> new Page(bucket, RowReader.rowsOf(tenant, rows), true)));
+            } else {
+                RowReader.copyRowsOf(name, pages.take(bucket), unsorted);
+            }
         }
-        for (Bytes block : loose) {
-            sources.add(Source.of(List.of(new Page(bucket, RowReader.rowsOf(tenant, block), false))));
-        }
+        loose.forEach(block -> RowReader.copyRowsOf(name, block, unsorted));
+        sources.add(Source.of(List.of(new Page(bucket, unsorted.bytes(), false))));
         return PageMerge.of(sources).map(Page::rows);
     }
 
     public long[] countsByBucket() {
         long[] counts = new long[Partitioner.BUCKETS];
-        runs.forEach(run -> run.addCountsTo(counts));
+        runs.forEach(part -> part.run.addCountsTo(counts, part.buckets));
         for (Bytes block : loose) {
             for (RowReader row = new RowReader(block); row.next(); ) {
                 counts[row.bucket()] += row.count();
@@ -85,12 +89,9 @@ public record RunSet(List<Run> runs, List<Bytes> loose) implements Rows {
         return counts;
     }
 
-    /** @param addsUp false to leave a series' rows apart where that is quicker */
-    public Run writeTo(RowFiles files, boolean addsUp) {
-        Source<Page> pages = addsUp
-                ? pages(BucketSet.ALL)
-                : PageMerge.joined(
-                        grouped().stream().map(run -> run.pages(BucketSet.ALL)).toList());
-        return RunWriter.toFile(files).addAll(pages).finish(countsByBucket());
+    /** Added up. */
+    public RunPart writeTo(RowFiles files) {
+        return new RunPart(
+                RunWriter.toFile(files).addAll(pages(BucketSet.ALL)).finish(countsByBucket()), BucketSet.ALL);
     }
 }

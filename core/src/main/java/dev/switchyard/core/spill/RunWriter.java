@@ -3,33 +3,34 @@ package dev.switchyard.core.spill;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
-/** Writes a {@link Run}: its pages, its counts by bucket, and its index. Each ends in a checksum. */
+/** Writes a {@link FileRun}: its pages, its counts by bucket, and its index. Each ends in a checksum. */
 public final class RunWriter {
     static final int FORMAT = 1;
     static final int CHECKSUM_BYTES = 3;
 
     private static final int WRITE_BYTES = 128 * 1024;
 
-    private final RowFiles.@Nullable Draft file;
-    private final Encoder buffer;
+    private final RowFiles.Draft file;
+    private final Encoder buffer = new Encoder(Page.BYTES);
+    private final boolean marked;
     private final Encoder index = new Encoder();
     private long writtenBytes;
     private int pages;
     private int lastBucket;
 
-    private RunWriter(RowFiles.@Nullable Draft file, int bufferBytes) {
-        this.file = file;
-        buffer = new Encoder(bufferBytes);
+    private RunWriter(RowFiles files, boolean marked) {
+        file = files.create();
+        this.marked = marked;
     }
 
     public static RunWriter toFile(RowFiles files) {
-        return new RunWriter(files.create(), Page.BYTES);
+        return new RunWriter(files, true);
     }
 
-    static RunWriter toHeap(int expectedBytes) {
-        return new RunWriter(null, expectedBytes);
+    /** For a run in which nobody will look for a tenant. */
+    static RunWriter unmarked(RowFiles files) {
+        return new RunWriter(files, false);
     }
 
     /** In order of bucket. */
@@ -37,7 +38,7 @@ public final class RunWriter {
         index.putVarint(page.bucket() - lastBucket)
                 .putVarint((long) page.rows().length() << 1 | (page.sorted() ? 1 : 0));
         if (page.sorted()) {
-            index.putRaw(Bytes.of(page.lastMark()));
+            index.putRaw(Bytes.of(marked ? page.lastMark() : new byte[Page.MARK_BYTES]));
         }
         lastBucket = page.bucket();
         pages++;
@@ -51,7 +52,7 @@ public final class RunWriter {
     }
 
     /** @param counts of events by bucket; empty if nobody will ask */
-    public Run finish(long[] counts) {
+    public FileRun finish(long[] counts) {
         Encoder section = new Encoder();
         for (long count : counts) {
             section.putVarint(count);
@@ -64,18 +65,13 @@ public final class RunWriter {
                 .putRaw(index.bytes())
                 .bytes());
         long length = writtenBytes + buffer.size();
-        if (file == null) {
-            boolean snug = buffer.size() > buffer.array().length / 8 * 7;
-            Bytes all = snug ? buffer.bytes() : Bytes.of(buffer.bytes().copy());
-            return Run.open(HeapFile.unlisted(all), indexAt, length);
-        }
         file.append(buffer.bytes());
-        return Run.open(file.finish(), indexAt, length);
+        return new FileRun(file.finish(), indexAt, length);
     }
 
     private void append(Bytes section) {
         buffer.putRaw(section).putMedium(checksum(section));
-        if (file != null && buffer.size() >= WRITE_BYTES) {
+        if (buffer.size() >= WRITE_BYTES) {
             file.append(buffer.bytes());
             writtenBytes += buffer.size();
             buffer.truncate(0);

@@ -130,6 +130,7 @@ final class LedgerMachine implements ReplicatedMachine {
             poll();
             // A snapshot would queue behind the windows that are being stored, and hold up other writes meanwhile.
             boolean waits = replica.hasMemberBehind()
+                    || Objects.requireNonNull(open).space.isComputing()
                     || Objects.requireNonNull(open).sealed.isStoring();
             if (snapshots.isDueAfter(entry.length(), state().timeS(), waits)) {
                 snapshot(index);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the version that ran in shadow
  * @param complete false if the shadow fell too far behind, and nothing was compared
  * @param rows how many rows either side has in the shadowed buckets; each member of a distinct meter is one. A large
- *     guarded window in which nothing differs counts a row each time that it was committed.
+ *     window in which nothing differs counts a row each time that it was committed.
  * @param forbidden how many rows differ by more than the window's guard allows
  * @param largest the differences, the forbidden and then the largest first, at most 100
  * @param largestShare the greatest difference of a count or sum, as a share of the larger side's magnitude (0 to 2)

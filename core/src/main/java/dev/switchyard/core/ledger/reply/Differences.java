@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the owners' rows of a window with another computation of it, for shadows and audits. */
 public final class Differences {
+    /** The ledger compares more than this on another thread, and not at all if their digests are equal. */
+    public static final int MOST_ROWS_AT_ONCE = 20_000;
+
     private static final Comparator<Comparison.Difference> BY_SIZE = Comparator.comparing(
                     (Comparison.Difference row) -> !row.allowed())
             .thenComparing(row -> gap(row.ownerSum(), row.otherSum()))
@@ -66,6 +69,21 @@ public final class Differences {
                 other.pages(BucketSet.ALL),
                 (left, right) -> found.compare(table(left), table(right)));
         return found.result(window, version, asOfS);
+    }
+
+    /** For rows that are known to be equal. */
+    public static Comparison none(Window window, Epoch epoch, String version, long asOfS, long rows) {
+        return new Comparison(
+                window,
+                epoch.number(),
+                version,
+                true,
+                asOfS,
+                (int) Math.min(Integer.MAX_VALUE, rows),
+                0,
+                0,
+                0,
+                List.of());
     }
 
     private static RowTable table(Bytes block) {

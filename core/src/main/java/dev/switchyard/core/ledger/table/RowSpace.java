@@ -1,10 +1,13 @@
 package dev.switchyard.core.ledger.table;
 
+import dev.switchyard.core.spill.FileRun;
 import dev.switchyard.core.spill.HeapFiles;
+import dev.switchyard.core.spill.HeapRun;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.RowFiles;
-import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.spill.Run;
+import dev.switchyard.core.spill.RunPart;
+import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.spill.RunWriter;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
@@ -13,6 +16,7 @@ import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +31,11 @@ public final class RowSpace {
     /** No snapshot of a release before 0.3.0 begins with it. */
     private static final int FORMAT = 0x40;
 
+    /** Past these, rows are merged into files. They also bound what a snapshot writes, and so what a restart replays. */
+    private static final long MOST_TABLE_BYTES = 64L << 20;
+
+    private static final long MOST_HEAP_BYTES = 160L << 20;
+
     /** What the tables hold, and how often their rows had to be written out early. */
     public record Usage(long liveBytes, long shadowBytes, long spills) {}
 
@@ -37,8 +46,8 @@ public final class RowSpace {
     private final RowFiles files;
     private final Consumer<Runnable> background;
     private final Merges merges;
-    /** The tables that have rows which another thread is grouping. */
-    private final Set<SpillTable> grouping = new LinkedHashSet<>();
+    /** How many times tables hold each. */
+    private final Map<Run, Integer> holders = new HashMap<>();
 
     private final Set<SpillTable> tables = new LinkedHashSet<>();
     private final Map<SpillTable, Frozen> frozen = new LinkedHashMap<>();
@@ -50,7 +59,9 @@ public final class RowSpace {
     private long limitBytes = Long.MAX_VALUE;
     private long rowBytes;
     private long otherBytes;
+    private long stagedBytes;
     private long spills;
+    private final List<Later<?>> computing = new ArrayList<>();
 
     /** @param background runs a task that may take seconds, on any thread */
     public RowSpace(RowFiles files, Consumer<Runnable> background) {
@@ -72,10 +83,9 @@ public final class RowSpace {
         return add(true);
     }
 
-    /** It reads every row. */
-    public SpillTable copyOf(Rows rows) {
+    public SpillTable copyOf(RunSet rows) {
         SpillTable copy = shadowTable();
-        rows.pages(BucketSet.ALL).forEach(page -> copy.add(Share.all(page.rows())));
+        copy.addAll(rows);
         return copy;
     }
 
@@ -86,8 +96,32 @@ public final class RowSpace {
     }
 
     /** Puts any bytes in a file, as the one page of a run. */
-    public Run stash(Bytes bytes) {
+    public FileRun stash(Bytes bytes) {
         return RunWriter.toFile(files).add(new Page(0, bytes, false)).finish(new long[0]);
+    }
+
+    /** Counts bytes that wait on the heap, if there is room for them. Give them back as a negative number. */
+    public boolean tryStage(long bytes) {
+        boolean fits = bytes <= 0 || stagedBytes + bytes <= limitBytes / 8;
+        stagedBytes += fits ? bytes : 0;
+        return fits;
+    }
+
+    /** Starts on another thread. The rows that tables have now stay readable until it ends. */
+    public <T> Later<T> later(Supplier<T> work) {
+        Runnable unpin = files.pin();
+        Later<T> later = new Later<>(work);
+        computing.add(later);
+        background.accept(() -> {
+            later.attempt();
+            unpin.run();
+        });
+        return later;
+    }
+
+    /** Whether a snapshot might have to wait for such a thread. */
+    public boolean isComputing() {
+        return !computing.isEmpty();
     }
 
     public RowFiles files() {
@@ -104,15 +138,35 @@ public final class RowSpace {
 
     /** Over the limit only if what cannot be written out, the indexes of files, takes more than a quarter of it. */
     public long memoryBytes() {
-        return rowBytes + otherBytes;
+        return rowBytes + otherBytes + stagedBytes;
     }
 
     public Usage usage() {
-        long shadowBytes = tables.stream()
-                .filter(table -> table.shadow)
-                .mapToLong(SpillTable::memoryBytes)
-                .sum();
+        List<SpillTable> shadows = tables.stream().filter(table -> table.shadow).toList();
+        Set<Run> shadowsAlone = new HashSet<>(holders.keySet());
+        tables.stream()
+                .filter(table -> !table.shadow)
+                .forEach(table -> table.runs().forEach(part -> shadowsAlone.remove(part.run)));
+        long shadowBytes = shadows.stream().mapToLong(SpillTable::unsharedBytes).sum()
+                + shadowsAlone.stream().mapToLong(Run::memoryBytes).sum();
         return new Usage(memoryBytes() - shadowBytes, shadowBytes, spills);
+    }
+
+    void retain(Run run) {
+        if (holders.merge(run, 1, Integer::sum) == 1) {
+            charge(run, run.memoryBytes());
+        }
+    }
+
+    void release(Run run) {
+        if (holders.computeIfPresent(run, (same, count) -> count == 1 ? null : count - 1) == null) {
+            charge(run, -run.memoryBytes());
+            run.delete();
+        }
+    }
+
+    private void charge(Run run, long bytes) {
+        charge(run instanceof HeapRun ? bytes : 0, run instanceof HeapRun ? 0 : bytes);
     }
 
     void charge(long moreRowBytes, long moreOtherBytes) {
@@ -141,23 +195,17 @@ public final class RowSpace {
         if (!frozen.isEmpty()) {
             List.copyOf(frozen.keySet()).stream()
                     .filter(table -> Objects.requireNonNull(frozen.get(table)).released)
-                    .forEach(this::remove);
+                    .forEach(SpillTable::discard);
         }
-        grouping.removeIf(SpillTable::adoptRuns);
-        merges.poll();
-    }
-
-    void group(SpillTable table, Runnable task, boolean now) {
-        awaitsRuns(table);
-        if (now) {
-            task.run();
-        } else {
-            background.accept(task);
+        computing.removeIf(Later::isDone);
+        merges.poll(Math.min(MOST_TABLE_BYTES, limitBytes / 6));
+        if (rowBytes > Math.min(MOST_HEAP_BYTES, limitBytes / 2)) {
+            merges.mergeLargest(unfrozen());
         }
     }
 
-    void awaitsRuns(SpillTable table) {
-        grouping.add(table);
+    private List<SpillTable> unfrozen() {
+        return tables.stream().filter(table -> !frozen.containsKey(table)).toList();
     }
 
     void runsChanged(SpillTable table) {
@@ -170,7 +218,6 @@ public final class RowSpace {
 
     Runnable freeze(SpillTable table) {
         merges.abandon(table);
-        grouping.remove(table);
         Frozen state = new Frozen();
         frozen.put(table, state);
         return () -> state.released = true;
@@ -178,24 +225,32 @@ public final class RowSpace {
 
     /** Whether frozen tables, which cannot be written out, hold so much that the next should be before it freezes. */
     boolean holdsManyFrozen() {
-        return frozen.keySet().stream().mapToLong(SpillTable::heapRowBytes).sum() > limitBytes / 8;
+        return frozen.keySet().stream().mapToLong(SpillTable::heapRowBytes).sum() > limitBytes / 4;
     }
 
-    void remove(SpillTable table) {
+    /** Returns whether it was still here. */
+    boolean remove(SpillTable table) {
         merges.abandon(table);
-        grouping.remove(table);
         frozen.remove(table);
-        if (tables.remove(table)) {
-            charge(-table.heapRowBytes(), table.heapRowBytes() - table.memoryBytes());
-            table.runs().forEach(Run::delete);
-        }
+        return tables.remove(table);
     }
 
+    /** Each run once, and then the tables. */
     public void write(Consumer<Bytes> frames) {
-        List<SpillTable> live =
-                tables.stream().filter(table -> !frozen.containsKey(table)).toList();
+        List<SpillTable> live = unfrozen();
+        Map<Run, Integer> numbers = new LinkedHashMap<>();
+        live.forEach(table -> table.runs().forEach(part -> numbers.putIfAbsent(part.run, numbers.size())));
         frames.accept(new Encoder().putByte(FORMAT).putVarint(live.size()).bytes());
-        live.forEach(table -> table.writeRows(frames));
+        Encoder places = new Encoder();
+        places.putList(numbers.keySet(), run -> places.putBoolean(run instanceof HeapRun));
+        frames.accept(places.bytes());
+        for (Run run : numbers.keySet()) {
+            frames.accept(
+                    run instanceof HeapRun onHeap
+                            ? onHeap.rows()
+                            : ((FileRun) run).write(new Encoder()).bytes());
+        }
+        live.forEach(table -> table.writeRows(frames, run -> Objects.requireNonNull(numbers.get(run))));
     }
 
     /** Reads the start of a snapshot, and returns the first frame that is not its own. */
@@ -206,17 +261,18 @@ public final class RowSpace {
         if (inlineRows) {
             return first;
         }
+        List<Run> runs = new ArrayList<>();
+        for (boolean onHeap : new Decoder(frames.get()).getList(Decoder::getBoolean)) {
+            runs.add(onHeap ? new HeapRun(frames.get()) : FileRun.read(new Decoder(frames.get()), files));
+        }
         for (int left = in.getInt(); left > 0; left--) {
             Decoder head = new Decoder(frames.get());
             SpillTable table = table();
             stored.put(head.getVarint(), table);
-            for (int blocks = head.getInt(); blocks > 0; blocks--) {
-                table.add(Share.all(frames.get()));
-            }
-            for (int runs = head.getInt(); runs > 0; runs--) {
-                table.replace(List.of(), List.of(Run.read(new Decoder(frames.get()), frames.get(), files)));
-                relieve();
-            }
+            List<RunPart> parts = head.getList(part -> new RunPart(
+                    runs.get(part.getInt()),
+                    BucketSet.fromBytes(part.getBytes().copy()).complement()));
+            table.addAll(new RunSet(parts, List.of(frames.get())));
         }
         return frames.get();
     }

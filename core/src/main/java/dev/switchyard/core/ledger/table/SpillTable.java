@@ -1,8 +1,9 @@
 package dev.switchyard.core.ledger.table;
 
-import dev.switchyard.core.spill.Grouping;
+import dev.switchyard.core.spill.HeapRun;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.Run;
+import dev.switchyard.core.spill.RunPart;
 import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
@@ -10,144 +11,81 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToIntFunction;
 
 /**
- * Any number of rows. New ones are only appended. They become runs on the heap, which its {@link RowSpace} adds up into
- * files on other threads. How they lie differs between replicas, and no answer depends on it.
+ * Any number of rows, as runs that it shares with other tables. Nothing is added up until the table is read or has grown
+ * large, when its {@link RowSpace} merges runs into a file on another thread. How rows lie differs between replicas, and no
+ * answer depends on it.
  */
 public final class SpillTable {
     private static final int OWN_BYTES = 300;
 
-    /** With more, reads would search too much, so the ledger's thread groups the next itself. */
-    private static final int MOST_BATCHES = 24;
-
-    /** Rows that another thread turns into a run. */
-    private static final class Batch {
-        final Bytes rows;
-        volatile @Nullable Run run;
-
-        Batch(Bytes rows) {
-            this.rows = rows;
-        }
-
-        void group() {
-            run = Grouping.byBucket(rows);
-        }
-    }
-
     final boolean shadow;
-
-    /** Whether adding up its newest rows has been worth it. With many series, few of them repeat so soon. */
-    boolean shrinks = true;
-
     private final RowSpace space;
     private final long number;
-    /** Only ever appended to, so what {@link #rows} gave out stays as it was. */
+
+    /** Small blocks. It is only ever appended to, so what {@link #rows} gave out stays as it was. */
     private Encoder loose = new Encoder(0);
 
-    private final List<Batch> batches = new ArrayList<>();
-    private List<Run> runs = List.of();
-    private long runRowBytes;
-    private long runIndexBytes;
-    private long chargedRowBytes;
-    private long chargedOtherBytes;
+    private List<RunPart> runs = List.of();
+    private long heapRunBytes;
+    private long chargedLooseBytes;
 
-    public SpillTable(RowSpace space, long number, boolean shadow) {
+    SpillTable(RowSpace space, long number, boolean shadow) {
         this.space = space;
         this.number = number;
         this.shadow = shadow;
-        charge();
+        space.charge(0, OWN_BYTES);
     }
 
     public void add(Share share) {
-        if (share.rows().length() <= RunSet.LOOSE_BYTES / 8) {
-            append(share.own());
-        } else {
-            Page.cut(share.rows(), RunSet.LOOSE_BYTES / 8)
-                    .forEach(piece -> append(new Share(piece, share.buckets()).own()));
+        if (share.isRun()) {
+            replace(List.of(), List.of(share.run()));
+        } else if (loose.putRaw(share.own()).size() >= RunSet.LOOSE_BYTES - RunSet.LOOSE_BYTES / 4) {
+            replace(List.of(), List.of(new RunPart(new HeapRun(takeLoose()), BucketSet.ALL)));
         }
-    }
-
-    private void append(Bytes rows) {
-        if (loose.size() > 0 && loose.size() + rows.length() > RunSet.LOOSE_BYTES) {
-            Batch full = new Batch(loose.bytes());
-            loose = new Encoder(RunSet.LOOSE_BYTES);
-            batches.add(full);
-            space.group(this, full::group, batches.size() > MOST_BATCHES);
-        }
-        loose.putRaw(rows);
-        charge();
+        chargeLoose();
         space.relieve();
     }
 
-    /** Takes the runs that its batches have become. Returns whether that was all of them. */
-    boolean adoptRuns() {
-        List<Batch> done = batches.stream().filter(batch -> batch.run != null).toList();
-        if (!done.isEmpty()) {
-            batches.removeAll(done);
+    /** Adds another table's rows, with no copy of its runs. */
+    void addAll(RunSet rows) {
+        if (!rows.runs().isEmpty()) {
             replace(
                     List.of(),
-                    done.stream()
-                            .map(batch -> Objects.requireNonNull(batch.run))
+                    rows.runs().stream()
+                            .map(part -> new RunPart(part.run, part.buckets))
                             .toList());
         }
-        return batches.isEmpty();
-    }
-
-    private List<Bytes> ungrouped() {
-        return Stream.concat(batches.stream().map(batch -> batch.rows), Stream.of(loose.bytes()))
-                .toList();
-    }
-
-    private void clearUngrouped() {
-        batches.clear();
-        loose = new Encoder(0);
+        rows.loose().forEach(block -> add(Share.all(block)));
     }
 
     /** Moves another table's rows here, and discards it. */
     public void takeAll(SpillTable other) {
-        List<Run> moved = other.runs;
-        space.abandonMerge(other);
-        other.replace(moved, List.of());
-        Bytes rest = other.loose.bytes();
+        RunSet moved = other.rows();
+        addAll(new RunSet(moved.runs(), List.of()));
         other.discard();
-        if (!other.batches.isEmpty()) {
-            batches.addAll(other.batches);
-            space.awaitsRuns(this);
-        }
-        if (!moved.isEmpty()) {
-            replace(List.of(), moved);
-        }
-        add(Share.all(rest));
+        addAll(new RunSet(List.of(), moved.loose()));
     }
 
     /** Removes the rows of some buckets. */
     public void drop(BucketSet buckets) {
         BucketSet kept = buckets.complement();
         space.abandonMerge(this);
-        List<Bytes> blocks = ungrouped();
-        clearUngrouped();
-        replace(runs, runs.stream().map(run -> run.only(kept)).toList());
-        blocks.forEach(block -> add(new Share(block, kept)));
+        replace(
+                runs,
+                runs.stream()
+                        .map(run -> run.only(kept))
+                        .filter(run -> !run.buckets.isEmpty())
+                        .toList());
+        add(Share.all(takeLoose()).only(kept));
     }
 
     /** The rows as they are now, for any thread. It is quick. Read them soon, or {@link #freeze} the table first. */
     public RunSet rows() {
-        List<Run> grouped = new ArrayList<>(runs);
-        List<Bytes> rest = new ArrayList<>(List.of(loose.bytes()));
-        for (Batch batch : batches) {
-            Run run = batch.run;
-            if (run == null) {
-                rest.add(batch.rows);
-            } else {
-                grouped.add(run);
-            }
-        }
-        return new RunSet(grouped, rest);
+        return new RunSet(runs, List.of(loose.bytes()));
     }
 
     /** For after the last row. Its files stay until some thread runs the result, which discards it. */
@@ -161,51 +99,61 @@ public final class SpillTable {
 
     /** The last call. */
     public void discard() {
-        space.remove(this);
-    }
-
-    List<Run> runs() {
-        return runs;
-    }
-
-    long heapRowBytes() {
-        return chargedRowBytes;
-    }
-
-    long memoryBytes() {
-        return chargedRowBytes + chargedOtherBytes;
-    }
-
-    /** Writes the rows on the heap to a file, but for those of some runs. */
-    void spill(List<Run> except) {
-        List<Run> onHeap = runs.stream()
-                .filter(run -> run.heapRowBytes() > 0 && !except.contains(run))
-                .toList();
-        if (loose.size() > 0 || !batches.isEmpty() || !onHeap.isEmpty()) {
-            Run spilled = new RunSet(onHeap, ungrouped()).writeTo(space.files(), shrinks);
-            clearUngrouped();
-            replace(onHeap, List.of(spilled));
+        if (space.remove(this)) {
+            runs.forEach(part -> space.release(part.run));
+            space.charge(-chargedLooseBytes, -OWN_BYTES);
         }
     }
 
-    /** It deletes no file. */
-    void replace(List<Run> old, List<Run> others) {
-        List<Run> now = new ArrayList<>(runs);
+    List<RunPart> runs() {
+        return runs;
+    }
+
+    /** Other tables may hold some of the same. */
+    long heapRowBytes() {
+        return heapRunBytes + chargedLooseBytes;
+    }
+
+    long unsharedBytes() {
+        return OWN_BYTES + chargedLooseBytes;
+    }
+
+    /** Writes the rows on the heap to a file, but for those of some runs. */
+    void spill(List<RunPart> except) {
+        List<RunPart> onHeap = runs.stream()
+                .filter(run -> run.isOnHeap() && !except.contains(run))
+                .toList();
+        if (loose.size() > 0 || !onHeap.isEmpty()) {
+            replace(onHeap, List.of(new RunSet(onHeap, List.of(takeLoose())).writeTo(space.files())));
+        }
+    }
+
+    void replace(List<RunPart> old, List<RunPart> others) {
+        List<RunPart> now = new ArrayList<>(runs);
         now.removeAll(old);
         now.addAll(others);
+        for (RunPart part : others) {
+            space.retain(part.run);
+            heapRunBytes += part.isOnHeap() ? part.run.memoryBytes() : 0;
+        }
+        for (RunPart part : old) {
+            space.release(part.run);
+            heapRunBytes -= part.isOnHeap() ? part.run.memoryBytes() : 0;
+        }
         runs = List.copyOf(now);
-        runRowBytes = runs.stream().mapToLong(Run::heapRowBytes).sum();
-        runIndexBytes = runs.stream().mapToLong(Run::indexBytes).sum();
-        charge();
         space.runsChanged(this);
     }
 
-    private void charge() {
-        long rowBytes = runRowBytes + loose.array().length + (long) batches.size() * RunSet.LOOSE_BYTES;
-        long otherBytes = OWN_BYTES + runIndexBytes;
-        space.charge(rowBytes - chargedRowBytes, otherBytes - chargedOtherBytes);
-        chargedRowBytes = rowBytes;
-        chargedOtherBytes = otherBytes;
+    private Bytes takeLoose() {
+        Bytes rows = loose.bytes();
+        loose = new Encoder(0);
+        chargeLoose();
+        return rows;
+    }
+
+    private void chargeLoose() {
+        space.charge(loose.array().length - chargedLooseBytes, 0);
+        chargedLooseBytes = loose.array().length;
     }
 
     /** Only names it: its space writes the rows. */
@@ -223,7 +171,7 @@ public final class SpillTable {
     /** Takes the rows that {@link #write} named, or those that a release before 0.3.0 wrote in their place. */
     public SpillTable read(Decoder in) {
         if (space.hasRowsInline()) {
-            add(Share.all(in.getBytes()));
+            Page.cut(in.getBytes(), RunSet.LOOSE_BYTES).forEach(block -> add(Share.all(block)));
         } else {
             takeAll(space.stored(in.getVarint()));
         }
@@ -231,16 +179,13 @@ public final class SpillTable {
     }
 
     /** It copies no row: the frames share the table's bytes, which never change. */
-    void writeRows(Consumer<Bytes> frames) {
-        frames.accept(new Encoder()
-                .putVarint(number)
-                .putVarint(batches.size() + 1L)
-                .putVarint(runs.size())
-                .bytes());
-        ungrouped().forEach(frames);
-        for (Run run : runs) {
-            frames.accept(run.write(new Encoder()).bytes());
-            frames.accept(run.heapBytes());
-        }
+    void writeRows(Consumer<Bytes> frames, ToIntFunction<Run> numberOfRun) {
+        Encoder head = new Encoder().putVarint(number);
+        head.putList(
+                runs,
+                part -> head.putVarint(numberOfRun.applyAsInt(part.run))
+                        .putBytes(Bytes.of(part.buckets.complement().toBytes())));
+        frames.accept(head.bytes());
+        frames.accept(loose.bytes());
     }
 }

@@ -49,14 +49,15 @@ class SpillTableTest {
         SpillTable table = space.table();
         RowTable expected = new RowTable();
         for (int step = 1; step <= 60; step++) {
-            Share share = new Share(rows(9_000), step % 7 == 0 ? EVEN : BucketSet.ALL);
+            Share share = Share.all(rows(step % 3 == 0 ? 2_000 : 9_000)).only(step % 7 == 0 ? EVEN : BucketSet.ALL);
             SpillTable amendment = space.table();
             amendment.add(share);
             table.takeAll(amendment);
             expected.addAll(share.own());
             if (step == 45) {
                 table.drop(EVEN);
-                expected = tableOf(List.of(new Share(expected.encode(), EVEN.complement()).own()));
+                expected = tableOf(List.of(
+                        Share.all(expected.encode()).only(EVEN.complement()).own()));
             }
             table = step == 50 ? restart(table) : table;
             space.maintain();

@@ -1,0 +1,177 @@
+package dev.switchyard.core.rows;
+
+import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import java.util.Arrays;
+
+/**
+ * Adds up one block after another, at about half the cost of a {@link RowTable}. It leaves series where they lie, and
+ * never reads the numbers of a row that is its series' only one. Whatever is no plain, narrow sum goes to a table.
+ */
+public final class RowSums {
+    private static final long MIX = 0x9E3779B97F4A7C15L;
+    private static final int LEAST_ROW_BYTES = 4;
+
+    // The words of an entry.
+    private static final int PLACE = 0;
+    private static final int LENGTH_AND_KIND = 1;
+    private static final int COUNT = 2;
+    private static final int WITHOUT_VALUE = 3;
+    private static final int UNSCALED = 4;
+    private static final int WORDS = 5;
+
+    // An entry's kind is one of these, or else its sum's scale.
+    private static final int ALONE = -1;
+    private static final int IN_TABLE = -2;
+
+    private final RowTable table = new RowTable();
+    private final RowState state = new RowState();
+    private final Amount amount = new Amount();
+
+    /** Where an entry begins, plus 1. */
+    private int[] slots = new int[0];
+
+    private long[] entries = new long[16 * WORDS];
+    private int end;
+
+    /** A new block that has each series once. */
+    public Bytes of(Bytes block) {
+        int mask = 2 * Integer.highestOneBit(block.length() / LEAST_ROW_BYTES + 1) - 1;
+        slots = slots.length > mask ? slots : new int[mask + 1];
+        Arrays.fill(slots, 0, mask + 1, 0);
+        end = 0;
+        table.clear();
+        RowReader first = new RowReader(block);
+        int bytes = 0;
+        for (RowReader row = new RowReader(block); row.next(); ) {
+            int entry = findOrAdd(row, mask);
+            if (entry < 0) {
+                bytes += row.end() - row.seriesOffset() + 1;
+            } else {
+                add(entry, first, row);
+            }
+        }
+        return write(block.array(), new Encoder(bytes + 16));
+    }
+
+    /** Negative if the row is its series' first. */
+    private int findOrAdd(RowReader row, int mask) {
+        byte[] bytes = row.array();
+        int start = row.seriesOffset();
+        int length = row.seriesLength();
+        int slot = hash(bytes, start, length) & mask;
+        for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+            int entry = slots[slot] - 1;
+            int other = start(entry);
+            if (Arrays.equals(bytes, start, start + length, bytes, other, other + seriesLength(entry))) {
+                return entry;
+            }
+        }
+        entries = end < entries.length ? entries : Arrays.copyOf(entries, 2 * end);
+        entries[end + PLACE] = (long) start << 32 | row.end();
+        setKind(end, length, ALONE);
+        slots[slot] = end + 1;
+        end += WORDS;
+        return -1;
+    }
+
+    private static int hash(byte[] bytes, int start, int length) {
+        long hash = length;
+        if (length < Long.BYTES) {
+            for (int at = start; at < start + length; at++) {
+                hash = hash << Byte.SIZE | (bytes[at] & 0xFF);
+            }
+            return (int) mix(hash);
+        }
+        int last = start + length - Long.BYTES;
+        for (int at = start; at < last; at += Long.BYTES) {
+            hash = mix(hash ^ Decoder.fixedAt(bytes, at));
+        }
+        return (int) mix(hash ^ Decoder.fixedAt(bytes, last));
+    }
+
+    private static long mix(long word) {
+        return word * MIX ^ Math.multiplyHigh(word, MIX);
+    }
+
+    private void add(int entry, RowReader first, RowReader row) {
+        if (kind(entry) == ALONE) {
+            entries[entry + COUNT] = 0;
+            entries[entry + WITHOUT_VALUE] = 0;
+            entries[entry + UNSCALED] = 0;
+            boolean plain = first.moveTo(start(entry)).isPlain();
+            setKind(entry, seriesLength(entry), plain ? 0 : IN_TABLE);
+            add(entry, first);
+        }
+        add(entry, row);
+    }
+
+    private void add(int entry, RowReader row) {
+        if (kind(entry) != IN_TABLE) {
+            if (addPlain(entry, row.state())) {
+                return;
+            }
+            table.add(row.array(), start(entry), seriesLength(entry), stateOf(entry));
+            setKind(entry, seriesLength(entry), IN_TABLE);
+        }
+        table.add(row);
+    }
+
+    /** Returns false, with nothing changed, if the result would not fit an entry. */
+    private boolean addPlain(int entry, RowState more) {
+        Amount added = more.amount();
+        if (more.isDeclared() || !added.isNarrow()) {
+            return false;
+        }
+        int scale = Math.max(kind(entry), added.scale());
+        try {
+            long before = amount.set(entries[entry + UNSCALED], kind(entry)).unscaledAt(scale);
+            entries[entry + UNSCALED] = Math.addExact(before, added.unscaledAt(scale));
+        } catch (ArithmeticException tooLarge) {
+            return false;
+        }
+        setKind(entry, seriesLength(entry), scale);
+        entries[entry + COUNT] += more.count();
+        entries[entry + WITHOUT_VALUE] += more.withoutValue();
+        return true;
+    }
+
+    private Bytes write(byte[] bytes, Encoder out) {
+        for (int entry = 0; entry < end; entry += WORDS) {
+            int start = start(entry);
+            if (kind(entry) == ALONE) {
+                out.putRaw(bytes, start, (int) entries[entry + PLACE] - start);
+            } else if (kind(entry) != IN_TABLE) {
+                stateOf(entry).write(out.putRaw(bytes, start, seriesLength(entry)));
+            }
+        }
+        return (table.size() == 0 ? out : out.putRaw(table.encode())).bytes();
+    }
+
+    private RowState stateOf(int entry) {
+        long count = entries[entry + COUNT];
+        long withoutValue = entries[entry + WITHOUT_VALUE];
+        long unscaled = entries[entry + UNSCALED];
+        boolean absent = withoutValue == count && unscaled == 0;
+        return state.set(count, absent ? amount.setAbsent() : amount.set(unscaled, kind(entry)))
+                .withoutValue(withoutValue);
+    }
+
+    private int start(int entry) {
+        return (int) (entries[entry + PLACE] >>> 32);
+    }
+
+    private int seriesLength(int entry) {
+        return (int) (entries[entry + LENGTH_AND_KIND] >>> 32);
+    }
+
+    private int kind(int entry) {
+        return (int) entries[entry + LENGTH_AND_KIND];
+    }
+
+    private void setKind(int entry, int seriesLength, int kind) {
+        entries[entry + LENGTH_AND_KIND] = (long) seriesLength << 32 | Integer.toUnsignedLong(kind);
+    }
+}
