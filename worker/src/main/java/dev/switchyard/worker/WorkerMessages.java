@@ -36,6 +36,7 @@ public final class WorkerMessages {
                     .putVarint(settings.flushS())
                     .putVarint(settings.ledgerShards())
                     .putVarint(settings.logs())
+.putVarint(settings.stride())
                     .putString(build.id());
             putOptional(out, build.jarSha256());
             out.putList(
@@ -57,6 +58,7 @@ public final class WorkerMessages {
                     in.getInt(),
                     in.getInt(),
                     in.getVarint(),
+                    in.getInt(),
                     in.getInt(),
                     in.getInt());
             return new Setup(settings, new Build(in.getString(), getOptional(in), getMap(in)), getOptional(in));
