@@ -10,14 +10,20 @@ import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -33,11 +39,25 @@ class HostileJobsTest {
 
     /** Misbehaves on the events of the tenant that its setting names. */
     public static final class Hostile implements Job {
+        private static final List<Meters> KEPT = new CopyOnWriteArrayList<>();
+
         private String mode = "";
 
         @Override
         public void configure(Map<String, String> settings) {
             mode = settings.get("mode");
+            if (mode.equals("kept")) {
+                Path signal = Path.of(settings.get("signal"));
+                Executors.newSingleThreadScheduledExecutor()
+                        .scheduleWithFixedDelay(() -> addKeptIf(signal), 0, 100, TimeUnit.MILLISECONDS);
+            }
+        }
+
+        /** The executor swallows what it throws. */
+        private static void addKeptIf(Path signal) {
+            if (Files.exists(signal)) {
+                KEPT.forEach(Meters::addAsSent);
+            }
         }
 
         @Override
@@ -55,6 +75,7 @@ class HostileJobsTest {
                     CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS).execute(meters::addAsSent);
                 case "much-later" ->
                     CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS).execute(meters::addAsSent);
+                case "kept" -> KEPT.add(meters);
                 case "surrogate" -> meters.add("a\ud800", 1);
                 case "flood", "shadow" -> IntStream.range(0, 10_000).forEach(i -> meters.add(event.id() + i, 1));
                 case "stdout" -> new PrintStream(new FileOutputStream(FileDescriptor.out), true).println("debug");
@@ -109,6 +130,29 @@ class HostileJobsTest {
 
         await("the window seals", () -> usage("much-later", start).sealed());
         assertThat(finalTotals("much-later", start))
+                .containsExactly(new Usage.MeterTotal("calls", 1, BigDecimal.valueOf(7)));
+    }
+
+    @Test
+    void anAdditionAfterItsWindowSealedIsReportedThroughARestartAndRestated() throws IOException {
+        Path signal = CLUSTER.dir().resolve("add-now");
+        CLUSTER.done(
+                "patch", "v1", "--jar", CLUSTER.jar(Hostile.class), "--set", "mode=kept", "--set", "signal=" + signal);
+        Instant start = send("kept");
+        await("the window seals", () -> usage("kept", start).sealed());
+
+        Files.createFile(signal);
+        BooleanSupplier reported = () -> CLUSTER.run("status").stdout().contains("after process had returned");
+        await("status names the cause", reported);
+        CLUSTER.local().killAll();
+        CLUSTER.local().up();
+        await("status still names it", reported);
+
+        assertThat(CLUSTER.run("patch", "v1", "--like", "stock").exits(0).stdout())
+                .contains("switchyard restate");
+        await("nothing is stuck", () -> !CLUSTER.run("status").stdout().contains("STUCK"));
+        CLUSTER.done("restate", "--from", start, "--to", start.plusSeconds(2), "--with", "v1");
+        assertThat(usage("kept", start).adjustedTotals())
                 .containsExactly(new Usage.MeterTotal("calls", 1, BigDecimal.valueOf(7)));
     }
 

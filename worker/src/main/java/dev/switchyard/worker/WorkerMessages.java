@@ -36,7 +36,7 @@ public final class WorkerMessages {
                     .putVarint(settings.flushS())
                     .putVarint(settings.ledgerShards())
                     .putVarint(settings.logs())
-.putVarint(settings.stride())
+                    .putVarint(settings.stride())
                     .putString(build.id());
             putOptional(out, build.jarSha256());
             out.putList(
