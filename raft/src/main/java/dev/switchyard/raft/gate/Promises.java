@@ -1,5 +1,6 @@
 package dev.switchyard.raft.gate;
 
+import java.util.function.LongSupplier;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.raft.message.Position;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That holds only if the replica has not run elsewhere since. So each start without such proof draws a new
  * <i>incarnation</i>, which all its peers hear before its gate opens, and a proof counts once any peer knows no later one.
+ * Incarnations grow, so that a dead process's last question cannot undo a later one. The clock only saves a round.
  */
 public final class Promises {
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** The low bits of an incarnation, which keep apart two that are drawn at one time. */
+    private static final int RANDOM_BITS = 20;
 
     private enum Stage {
         /** It has a record from an earlier run, which no peer has borne out yet. */
@@ -36,15 +41,18 @@ public final class Promises {
 
     private final ReplicaId self;
     private final BootRecord record;
+    private final LongSupplier clockMs;
     private final Map<String, Long> peers = new HashMap<>();
     private Stage stage = Stage.SUSPECT;
-    private long incarnation = RANDOM.nextLong();
+    private long incarnation;
     private long term;
     private Position last = Position.START;
 
-    public Promises(ReplicaId self, BootRecord record) {
+    public Promises(ReplicaId self, BootRecord record, LongSupplier clockMs) {
         this.self = self;
         this.record = record;
+        this.clockMs = clockMs;
+        drawAfter(0);
         Decoder in = record.read();
         if (in != null && in.getString().equals(self.toString())) {
             stage = Stage.CLAIMING;
@@ -57,53 +65,73 @@ public final class Promises {
         }
     }
 
-    /** Call it once the log is open, and before any peer is asked. */
-    public synchronized void checkDisk(Predicate<Position> held) {
-        if (stage == Stage.CLAIMING && !held.test(last)) {
+    /**
+     * Call it each time that the log is opened, before any peer is asked or answered.
+     *
+     * @param lastOnDisk the log's last entry, which must be durable
+     * @return false if the disk has lost something, so that the replica belongs behind a closed gate
+     */
+    public synchronized boolean checkDisk(Predicate<Position> held, Position lastOnDisk) {
+        boolean whole = held.test(last);
+        if (!whole) {
             forget();
         }
+        noteLog(lastOnDisk);
+        return whole;
     }
 
     /** For a disk that may lack something. */
     public synchronized void forget() {
         stage = Stage.SUSPECT;
-        incarnation = RANDOM.nextLong();
+        drawAfter(incarnation);
         record.clear();
     }
 
-    /**
-     * Takes one round of the peers' reports, and opens the gate if one bears the record out.
-     *
-     * @return false if the round must not count, since the peers have yet to hear of a new incarnation
-     */
-    public synchronized boolean weigh(List<Report> reports, List<ReplicaId> members, Gate gate) {
+    private void drawAfter(long earlier) {
+        long time = Math.max(clockMs.getAsLong(), (earlier >> RANDOM_BITS) + 1);
+        incarnation = time << RANDOM_BITS | RANDOM.nextInt(1 << RANDOM_BITS);
+    }
+
+    /** Takes the peers' answers to one round of questions, and opens the gate if they or the record allow it. */
+    public synchronized void weigh(List<Report> reports, Report own, Gate gate) {
         List<Long> known = new ArrayList<>();
         for (Report report : reports) {
             if (report.replica() != null && report.incarnation() != null) {
-                peers.putIfAbsent(report.replica().toString(), report.incarnation());
+                peers.merge(report.replica().toString(), report.incarnation(), Math::max);
             }
-            if (report.replica() != null && members.contains(report.replica())) {
+            if (report.replica() != null && own.members().contains(report.replica())) {
                 known.add(report.incarnations().get(self.toString()));
             }
         }
+        boolean allAnswered = known.size() >= own.members().size() - 1;
         known.removeIf(Objects::isNull);
-        if (stage == Stage.CLAIMING && known.stream().anyMatch(other -> other != incarnation)) {
+        boolean outdated = known.stream().anyMatch(other -> other != incarnation);
+        boolean forgotten = stage == Stage.CLAIMING && allAnswered && known.isEmpty();
+        if (stage != Stage.RECORDING && (outdated || forgotten)) {
+            if (stage == Stage.CLAIMING) {
+                // What that record says of the peers is as old as the rest, and would make them wait for nothing.
+                peers.clear();
+            }
+            incarnation = known.stream().reduce(incarnation, Math::max);
             forget();
-            return false;
+            return; // The round must not count, since the peers have yet to hear of the new incarnation.
         }
         if (stage == Stage.CLAIMING && !known.isEmpty()) {
             gate.openOnProof(term);
         }
         save();
-        return true;
+        gate.weigh(Stream.concat(reports.stream(), Stream.of(own)).toList());
     }
 
-    /** From when the gate has nothing more to guard against. */
-    public synchronized void startRecording(long highestTerm, Supplier<Position> lastEntry) {
-        if (stage != Stage.RECORDING) {
+    /** Call it now and then. Once the disk has all that the gate guards, the record takes the gate's place. */
+    public synchronized void review(Gate gate, long currentTerm) {
+        // A peer that loses its disk next will learn from this one which terms are used.
+        if (currentTerm >= gate.floorTerm()) {
+            gate.noteOwnLog(last);
+        }
+        if (gate.isCaughtUp() && stage != Stage.RECORDING) {
             stage = Stage.RECORDING;
-            term = Math.max(term, highestTerm);
-            last = lastEntry.get();
+            term = Math.max(term, currentTerm);
             save();
         }
     }
@@ -116,23 +144,15 @@ public final class Promises {
         }
     }
 
-    /** Before a follower acknowledges entries. A leader may have cut its log, so this can go back. */
-    public synchronized void noteLog(Supplier<Position> lastEntry) {
-        last = lastEntry.get();
+    /** After each sync, before anyone learns of it. And before a leader's cut reaches the disk, so this can go back. */
+    public synchronized void noteLog(Position lastDurable) {
+        last = lastDurable;
         save();
-    }
-
-    /** Before a leader counts its own copy of an entry. */
-    public synchronized void noteEntry(Position entry) {
-        if (entry.compareTo(last) > 0) {
-            last = entry;
-            save();
-        }
     }
 
     /** Before the answer to a peer's question. */
     public synchronized void notePeer(ReplicaId peer, long itsIncarnation) {
-        peers.put(peer.toString(), itsIncarnation);
+        peers.merge(peer.toString(), itsIncarnation, Math::max);
         save();
     }
 

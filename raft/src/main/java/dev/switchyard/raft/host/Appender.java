@@ -136,7 +136,7 @@ final class Appender extends LogAppenderBase {
             return;
         }
         sendingEntries = true;
-        if (next > getRaftLog().getLastCommittedIndex() || engine.isCached(next)) {
+        if (engine.log().isCached(next)) {
             sendEntries(next);
         } else {
             host.workers().execute(() -> host.bulk().catchUp(followerId.node(), () -> sendEntries(next)));
@@ -225,10 +225,6 @@ final class Appender extends LogAppenderBase {
     private void onMatch(long first, int count, long followerCommit) {
         probing = false;
         follower.setNextIndex(first + count);
-        Position matched = count > 0 ? engine.positionOf(first + count - 1) : null;
-        if (matched != null) {
-            engine.replica().promises().noteEntry(matched);
-        }
         // A heartbeat shows that the logs match, but not how much the follower has synced.
         if (follower.updateMatchIndex(count > 0 ? first + count - 1 : Math.min(first - 1, followerCommit))
                 && isNews()) {
@@ -237,13 +233,22 @@ final class Appender extends LogAppenderBase {
         notifyLogAppender();
     }
 
-    /**
-     * Whether the match index is worth waking Ratis's leader thread for. It commits only what this replica has synced,
-     * and looks again after each sync.
-     */
-    private boolean isNews() {
+    /** The leader has synced more of its own log. */
+    void onOwnSync() {
+        if (running && mayCommitMore()) {
+            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+    }
+
+    /** Ratis commits only what the leader has synced too. */
+    private boolean mayCommitMore() {
         return Math.min(follower.getMatchIndex(), getRaftLog().getFlushIndex())
-                        > getRaftLog().getLastCommittedIndex()
+                > getRaftLog().getLastCommittedIndex();
+    }
+
+    /** Whether the match index is worth waking Ratis's leader thread for. */
+    private boolean isNews() {
+        return mayCommitMore()
                 || getLeaderState().isFollowerBootstrapping(follower)
                 || engine.isHandingOver();
     }

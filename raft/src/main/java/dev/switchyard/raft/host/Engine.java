@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import org.apache.ratis.conf.RaftProperties;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.internals.ApplierSignal;
 import dev.switchyard.raft.internals.RatisInternals;
@@ -14,7 +15,6 @@ import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -44,15 +44,12 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One run of Ratis over a replica's files. Each replica has a Ratis server to itself, since a server has a single id.
  * Installing a snapshot or repairing the log ends the run and starts another.
  */
 final class Engine implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
 
     private final RatisReplica replica;
     private final Snapshots snapshots;
@@ -66,7 +63,7 @@ final class Engine implements AutoCloseable {
     private final Loading loading;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final RatisInternals internals;
+    private final RatisLog log;
     private final ApplierSignal applier = new ApplierSignal(this::appliesAtLeisure);
     private final AtomicInteger handovers = new AtomicInteger();
     private final AtomicBoolean condemned = new AtomicBoolean();
@@ -76,28 +73,16 @@ final class Engine implements AutoCloseable {
     /** Kept, because every look at the status asks for them. */
     private record Members(RaftConfiguration of, List<ReplicaId> ids, List<String> nodes, boolean withSelf) {}
 
-    /** Ratis checks every entry as it loads, so the files are read twice only when it finds damage. */
-    static Engine start(RatisReplica replica, ReplicaFolder folder, Snapshots snapshots, MachineDriver driver)
-            throws IOException {
-        try {
-            return new Engine(replica, folder, snapshots, driver, false);
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("Checking the whole log of {}, which failed to load: {}", replica.group(), e.toString());
-            return new Engine(replica, folder, snapshots, driver, true);
-        }
-    }
-
-    private Engine(
-            RatisReplica replica, ReplicaFolder folder, Snapshots snapshots, MachineDriver driver, boolean thorough)
-            throws IOException {
+    Engine(RatisReplica replica, ReplicaFolder folder, Snapshots snapshots, MachineDriver driver) throws IOException {
         this.replica = replica;
         this.snapshots = snapshots;
-        stored = StoredLog.open(folder, snapshots, driver, thorough);
+        stored = StoredLog.open(folder, snapshots, driver);
         archiveKeeper = new ArchiveKeeper(this, stored.archive());
         machine = new RatisMachine(replica, driver, snapshots, stored);
         inbound = new Inbound(this);
         loading = new Loading(this, folder, driver);
         RaftGroupId group = Wire.toRatis(replica.group());
+        RaftProperties properties = RatisSettings.of(folder.storage());
         server = RaftServer.newBuilder()
                 .setServerId(replica.id().toPeer().getId())
                 // Ratis stores no members until the first entry, so they are given at every start.
@@ -108,21 +93,19 @@ final class Engine implements AutoCloseable {
                                 .toList()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(machine)
-                .setProperties(RatisSettings.of(
-                        folder.storage(), replica.host().config().expectedReplicas()))
+                .setProperties(properties)
                 .setParameters(RatisRpcType.parametersFor(this))
                 .build();
         division = server.getDivision(group);
+        log = new RatisLog(this, division, properties);
         try {
+            RatisInternals.plugLog(division, log);
             server.start();
-            internals =
-                    new RatisInternals(server, division, applier, () -> machine.isLogWriter() || inbound.isAppending());
-            if (division.getRaftLog().getStartIndex() > stored.firstRecent()) {
-                throw new IOException("its first file is unreadable");
-            }
+            RatisInternals.saveWakeUps(server, division, applier, () -> log.writer().isCurrentThread() || inbound.isAppending());
         } catch (IOException | RuntimeException e) {
             division.close();
             server.close();
+            log.close();
             throw e;
         }
     }
@@ -152,8 +135,8 @@ final class Engine implements AutoCloseable {
         laggards = any;
     }
 
-    RatisInternals internals() {
-        return internals;
+    RatisLog log() {
+        return log;
     }
 
     /** Notes that this run has met damage. True the first time. */
@@ -231,6 +214,11 @@ final class Engine implements AutoCloseable {
         return last == null ? snapshots.last() : Position.of(last);
     }
 
+    /** The highest that its disk knows of. */
+    long term() {
+        return Math.max(last().term(), division.getInfo().getCurrentTerm());
+    }
+
     Report report() {
         // Read first: a commit index read later could cover another entry that has replaced this configuration.
         long committed = division.getRaftLog().getLastCommittedIndex();
@@ -239,7 +227,7 @@ final class Engine implements AutoCloseable {
         boolean settled = configuration.getPreviousPeers().isEmpty() && configuration.getLogEntryIndex() <= committed;
         return new Report(
                 replica.id(),
-                Math.max(last.term(), division.getInfo().getCurrentTerm()),
+                term(),
                 last,
                 membersOf(configuration).ids,
                 settled ? configuration.getLogEntryIndex() : RaftLog.INVALID_LOG_INDEX,
@@ -255,9 +243,9 @@ final class Engine implements AutoCloseable {
     /** Null unless the log has that entry, or the snapshot ends with it. It reads no file. */
     @Nullable
     Position positionOf(long index) {
-        TermIndex recent = index < 0 ? null : division.getRaftLog().getTermIndex(index);
+        Position recent = log.positionOf(index);
         if (recent != null) {
-            return Position.of(recent);
+            return recent;
         }
         LogArchive.Filed filed = stored.archive().find(index);
         if (filed != null) {
@@ -275,38 +263,24 @@ final class Engine implements AutoCloseable {
         return position;
     }
 
-    boolean isCached(long index) {
-        return internals.entries().find(index) != null;
-    }
-
     /** At least one entry from {@code from}, none past {@code to}. */
     List<LogEntryProto> entries(long from, long to, int maxBytes) throws IOException {
-        List<LogEntryProto> entries = new ArrayList<>();
-        long committed = division.getRaftLog().getLastCommittedIndex();
-        long bytes = 0;
-        for (long index = from; index <= to && (entries.isEmpty() || bytes < maxBytes); index++) {
-            // An entry that is not committed may be cut from its file at any time, so only Ratis may load it.
-            LogEntryProto entry = from > committed
-                    ? division.getRaftLog().get(index)
-                    : internals.entries().find(index);
-            if (entry == null) {
-                break;
-            }
-            entries.add(entry);
-            bytes += entry.getSerializedSize();
+        List<LogEntryProto> cached = log.cached(from, to, maxBytes);
+        if (!cached.isEmpty()) {
+            return cached;
         }
-        if (entries.isEmpty() && from <= committed) {
-            entries = readUncached(from, to, maxBytes);
-        }
-        if (entries.isEmpty()) {
+        List<LogEntryProto> read = log.isOpened() ? readUncached(from, to, maxBytes) : List.of();
+        LogEntryProto last = read.isEmpty() ? null : read.get(read.size() - 1);
+        // A file may still hold entries that a new leader has replaced.
+        if (last == null || requirePosition(last.getIndex()).term() != last.getTerm()) {
             throw new IOException("entry " + from + " of " + replica.group() + " has been trimmed");
         }
-        return entries;
+        return read;
     }
 
     private List<LogEntryProto> readUncached(long from, long to, int maxBytes) throws IOException {
         try {
-            return stored.read(from, Math.min(to, division.getRaftLog().getLastCommittedIndex()), maxBytes);
+            return stored.read(from, Math.min(to, log.getFlushIndex()), maxBytes);
         } catch (LogFile.DamagedException e) {
             LogArchive.Filed filed = stored.archive().find(from);
             if (filed != null) {
@@ -383,6 +357,5 @@ final class Engine implements AutoCloseable {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
         }
         server.close();
-        stored.recent().close();
     }
 }

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** What leaders and candidates ask of one running replica. Nothing here reaches Ratis without passing the gate. */
 final class Inbound {
     private final Engine engine;
-    private final Gate gate;
     private final Executor workers;
     /** Ratis compares a request with the log under its lock, but appends outside it. */
     private final ReentrantLock appending = new ReentrantLock();
@@ -43,12 +42,11 @@ final class Inbound {
 
     Inbound(Engine engine) {
         this.engine = engine;
-        gate = engine.replica().gate();
         workers = engine.replica().host().workers();
     }
 
     CompletableFuture<AppendReply> append(AppendRequest request) {
-        requireOpenGate();
+        Gate gate = openGate();
         if (!gate.admitsLeader(request.term())) {
             return CompletableFuture.completedFuture(new AppendReply(AppendResult.NOT_LEADER, gate.floorTerm(), 0, 0));
         }
@@ -80,17 +78,14 @@ final class Inbound {
         if (hasEntries && !lastEntries.isDone()) {
             throw new RpcException(Kind.FAILED, "earlier entries are still being written");
         }
-        // Until a cut in the log is on disk, the flush index speaks of entries that are gone.
-        var checked =
-                forRatis(request, hasEntries || lastEntries.isDone() ? request.commit() : RaftLog.INVALID_LOG_INDEX);
-        var reply = HostContext.attempt(() -> engine.server().appendEntriesAsync(checked));
+        var reply = HostContext.attempt(() -> engine.server().appendEntriesAsync(forRatis(request)));
         if (hasEntries) {
             lastEntries = reply;
         }
         return reply.thenApply(answer -> noted(request, answer));
     }
 
-    private AppendEntriesRequestProto forRatis(AppendRequest request, long commit) {
+    private AppendEntriesRequestProto forRatis(AppendRequest request) {
         if (!request.leader().equals(headerFrom)) {
             headerFrom = request.leader();
             header = Wire.header(request.group(), request.leader(), request.follower());
@@ -98,7 +93,7 @@ final class Inbound {
         var message = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(header)
                 .setLeaderTerm(request.term())
-                .setLeaderCommit(commit)
+                .setLeaderCommit(request.commit())
                 .setInitializing(request.initializing())
                 .addAllEntries(request.entries());
         Position previous = request.previous();
@@ -111,8 +106,7 @@ final class Inbound {
 
     /** The highest term in which this replica may have voted or followed. */
     long promisedTerm() {
-        requireOpenGate();
-        return Math.max(gate.floorTerm(), engine.division().getInfo().getCurrentTerm());
+        return Math.max(openGate().floorTerm(), engine.division().getInfo().getCurrentTerm());
     }
 
     private AppendReply noted(AppendRequest request, AppendEntriesReplyProto reply) {
@@ -123,9 +117,6 @@ final class Inbound {
         }
         if (reply.getResult() != AppendResult.NOT_LEADER) {
             engine.replica().promises().noteTerm(request.term());
-            if (matched && !request.entries().isEmpty()) {
-                engine.replica().promises().noteLog(engine::last);
-            }
             heardNs = System.nanoTime();
             engine.setLaggards(request.laggards());
             leaderCommit = request.previous() != null ? request.commit() : RaftLog.INVALID_LOG_INDEX;
@@ -135,7 +126,7 @@ final class Inbound {
 
     CompletableFuture<RequestVoteReplyProto> vote(RequestVoteRequestProto request) {
         return engine.replica().host().inBackground(() -> {
-            RequestVoteReplyProto refusal = Elections.refusal(gate, request);
+            RequestVoteReplyProto refusal = Elections.refusal(engine.replica().gate(), request);
             RequestVoteReplyProto reply =
                     refusal != null ? refusal : engine.server().requestVote(request);
             engine.replica().promises().noteTerm(engine.division().getInfo().getCurrentTerm());
@@ -144,14 +135,16 @@ final class Inbound {
     }
 
     CompletableFuture<StartLeaderElectionReplyProto> stand(StartLeaderElectionRequestProto request) {
-        requireOpenGate();
+        openGate();
         return engine.replica().host().inBackground(() -> engine.server().startLeaderElection(request));
     }
 
-    private void requireOpenGate() {
+    private Gate openGate() {
+        Gate gate = engine.replica().gate();
         if (!gate.isOpen()) {
             throw new RpcException(Kind.UNREACHABLE, "waiting at the rejoin gate for " + gate.waitingFor());
         }
+        return gate;
     }
 
     /** Whether the calling thread is handing a request to Ratis. */

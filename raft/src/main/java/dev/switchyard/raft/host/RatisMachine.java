@@ -1,9 +1,12 @@
 package dev.switchyard.raft.host;
 
+import java.io.IOException;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.Wire;
 import dev.switchyard.raft.store.Bookmarks;
-import dev.switchyard.raft.store.LogFolder;
 import dev.switchyard.raft.store.Snapshots;
 import java.util.Collection;
 import java.util.List;
@@ -25,23 +28,25 @@ import org.jspecify.annotations.Nullable;
 final class RatisMachine extends BaseStateMachine {
     private static final CompletableFuture<Message> APPLIED = CompletableFuture.completedFuture(Message.EMPTY);
 
+    private static final int READ_AHEAD_BYTES = 2 << 20;
+
     private final RatisReplica replica;
     private final MachineDriver driver;
     private final Snapshots snapshots;
-    private final LogFolder log;
     private final Position start;
     /** The configurations since the snapshot at the start, by index: a trim point may lie before the newest. */
     private final NavigableMap<Long, LogEntryProto> configurations = new java.util.concurrent.ConcurrentSkipListMap<>();
 
     private volatile long readableIndex;
     private volatile boolean stopping;
-    private volatile @Nullable Thread logWriter;
+
+    /** What the applier has read from the disk and not yet applied. */
+    private final Deque<LogEntryProto> readAhead = new ArrayDeque<>();
 
     RatisMachine(RatisReplica replica, MachineDriver driver, Snapshots snapshots, StoredLog stored) {
         this.replica = replica;
         this.driver = driver;
         this.snapshots = snapshots;
-        log = stored.recent();
         Bookmarks.Bookmark from = stored.start();
         start = from == null ? Position.START : from.last();
         readableIndex = start.index();
@@ -61,8 +66,22 @@ final class RatisMachine extends BaseStateMachine {
         return Objects.requireNonNull(configurations.floorEntry(index)).getValue();
     }
 
-    boolean isLogWriter() {
-        return Thread.currentThread().equals(logWriter);
+    /** Where Ratis takes its snapshot to end. */
+    long snapshotIndex() {
+        return Math.max(snapshots.last().index(), start.index());
+    }
+
+    /** The next committed entry. Ratis's applier cannot stop short of its commit index, so it is given blanks to stop. */
+    LogEntryProto entryToApply(Engine engine, long index) {
+        try {
+            if (!stopping && readAhead.isEmpty()) {
+                readAhead.addAll(engine.entries(index, engine.log().getLastCommittedIndex(), READ_AHEAD_BYTES));
+            }
+        } catch (IOException e) {
+            stopApplying();
+            replica.repair(engine, String.valueOf(e.getMessage()));
+        }
+        return stopping ? LogProtoUtils.toLogEntryProto(0, 0, index) : readAhead.remove();
     }
 
     /** Ratis applies all that is committed before it closes, which nobody needs. */
@@ -121,28 +140,5 @@ final class RatisMachine extends BaseStateMachine {
     public void notifyNotLeader(Collection<TransactionContext> pending) {
         // Called under Ratis's lock, while the machine may be blocked in an apply.
         replica.host().workers().execute(driver::updateLeading);
-    }
-
-    @Override
-    public CompletableFuture<Void> flush(long index) {
-        logWriter = Thread.currentThread();
-        return HostContext.attempt(() -> {
-            log.prepareIfRolled(this::forgetIfFarAhead);
-            return CompletableFuture.completedFuture(null);
-        });
-    }
-
-    /** A backlog that arrives faster than it is applied waits on the disk, not on the heap. */
-    private void forgetIfFarAhead(long first, long last) {
-        if (first > readableIndex + 1) {
-            replica.cache().ifPresent(cache -> cache.forget(first, last));
-        }
-    }
-
-    @Override
-    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
-        if (!stopping) {
-            replica.host().fail("The log of " + replica.group() + " cannot be written", cause);
-        }
     }
 }

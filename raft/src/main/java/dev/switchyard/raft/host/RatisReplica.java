@@ -1,5 +1,7 @@
 package dev.switchyard.raft.host;
 
+import java.util.function.Predicate;
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.Disk.Step;
@@ -7,7 +9,6 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.gate.BootRecord;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.gate.Promises;
-import dev.switchyard.raft.internals.EntryCache;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.store.ReplicaFolder;
@@ -71,7 +72,7 @@ final class RatisReplica {
         promises = new Promises(
                 identity.id(),
                 new BootRecord(
-                        memory == null ? null : memory.resolve(folder.group().toString())));
+                        memory == null ? null : memory.resolve(folder.group().toString())), System::currentTimeMillis);
     }
 
     synchronized void open() {
@@ -93,9 +94,12 @@ final class RatisReplica {
             stop();
             whileStopped.run();
             restoreMachine();
-            Engine started = Engine.start(this, folder, snapshots, driver);
-            promises.checkDisk(entry ->
-                    entry.index() <= snapshots.last().index() || entry.equals(started.positionOf(entry.index())));
+            Engine started = new Engine(this, folder, snapshots, driver);
+            Predicate<Position> held = entry ->
+                    entry.index() <= snapshots.last().index() || entry.equals(started.positionOf(entry.index()));
+            if (!promises.checkDisk(held, started.last()) && gate.isOpen()) {
+                gate = new Gate(id(), started.members());
+            }
             engine = started;
             snapshots.deleteOlder();
             ticker = new ReplicaTicker(started);
@@ -292,10 +296,6 @@ final class RatisReplica {
 
     Optional<ArchiveKeeper> archiveKeeper() {
         return Optional.ofNullable(engine).map(Engine::archiveKeeper);
-    }
-
-    Optional<EntryCache> cache() {
-        return Optional.ofNullable(engine).map(running -> running.internals().entries());
     }
 
     void setHeir(boolean heir) {

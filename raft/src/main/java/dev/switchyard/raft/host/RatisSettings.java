@@ -25,23 +25,23 @@ final class RatisSettings {
 
     private RatisSettings() {}
 
-    static RaftProperties of(Path storage, int expectedReplicas) {
+    /** The entries that all logs keep on the heap get an eighth of it. */
+    static long heapBytesForOneLog(int expectedReplicas) {
+        long share = Runtime.getRuntime().maxMemory() / 8 / Math.max(1, expectedReplicas);
+        return Math.max(2 << 20, Math.min(64 << 20, share));
+    }
+
+    static RaftProperties of(Path storage) {
         RaftProperties properties = new RaftProperties();
         properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisRpcType.class.getName());
         RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
         setDurability(properties);
         setTiming(properties);
-        setMemory(properties, expectedReplicas);
+        setLimits(properties);
         return properties;
     }
 
     private static void setDurability(RaftProperties properties) {
-        RaftServerConfigKeys.Log.setUseMemory(properties, false);
-        // An entry counts as held only once fdatasync has returned, on the thread that wrote it.
-        RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);
-        RaftServerConfigKeys.Log.setAsyncFlushEnabled(properties, false);
-        // LogFolder repairs. Ratis's lenient policy would leave a hole in a closed file unnoticed.
-        RaftServerConfigKeys.Log.setCorruptionPolicy(properties, RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION);
         // A stored commit index costs a second entry and sync for each write, and the leader supplies it anyway.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         // Inbound hands over one request at a time, so Ratis need not queue them on a shared pool.
@@ -49,8 +49,6 @@ final class RatisSettings {
         // Only Replica.trim makes snapshots, and its purge is never put off.
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, false);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-        // Large runs of zeros written ahead make the next sync slow. LogFolder avoids most of the rest.
-        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf(4096));
     }
 
     private static void setTiming(RaftProperties properties) {
@@ -72,22 +70,12 @@ final class RatisSettings {
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1_000));
     }
 
-    private static void setMemory(RaftProperties properties, int expectedReplicas) {
-        // In a replay, Ratis caches the open file and the one that it applies. Together those get an eighth of the
-        // heap.
-        long segmentBytes = Runtime.getRuntime().maxMemory() / 8 / 2 / Math.max(1, expectedReplicas);
-        RaftServerConfigKeys.Log.setSegmentSizeMax(
-                properties, SizeInBytes.valueOf(Math.max(1 << 20, Math.min(LogFile.MAX_SEGMENT_BYTES, segmentBytes))));
-        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 1);
+    private static void setLimits(RaftProperties properties) {
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
                 properties, SizeInBytes.valueOf(LogFile.MAX_STORED_ENTRY_BYTES));
-        RaftServerConfigKeys.Log.setWriteBufferSize(
-                properties, SizeInBytes.valueOf(LogFile.MAX_STORED_ENTRY_BYTES + 16));
-        // Appends past these limits fail. The disk queue is larger, because a full one would block under a lock.
+        // Appends past these limits fail.
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf(64 << 20));
         RaftServerConfigKeys.Write.setElementLimit(properties, 4_096);
-        RaftServerConfigKeys.Log.setQueueByteLimit(properties, SizeInBytes.valueOf(128 << 20));
-        RaftServerConfigKeys.Log.setQueueElementLimit(properties, 16_384);
     }
 
     private static TimeDuration millis(long millis) {

@@ -84,12 +84,7 @@ final class ReplicaTicker {
         if (Math.floorMod(ticks++ + replica.group().value(), TICKS_BETWEEN_APPLIES) == 0) {
             engine.applier().deliver();
         }
-        if (!replica.gate().isCaughtUp()) {
-            replica.gate().noteOwnLog(engine.last());
-        }
-        if (replica.gate().isCaughtUp()) {
-            replica.promises().startRecording(engine.inbound().promisedTerm(), engine::last);
-        }
+        replica.promises().review(replica.gate(), engine.term());
         boolean inTouch = replica.gate().isCaughtUp()
                 && engine.isMember()
                 && (leader || engine.inbound().hearsLeader());
@@ -163,7 +158,7 @@ final class ReplicaTicker {
                 .min()
                 .orElse(applied);
         long settled = recentCommits.isEmpty() ? applied : recentCommits.getFirst();
-        engine.internals().entries().forgetThrough(Math.min(applied, Math.max(sent, settled)));
+        engine.log().forgetThrough(Math.min(applied, Math.max(sent, settled)));
     }
 
     private void standIfLeaderIsSilent() {
@@ -266,15 +261,12 @@ final class ReplicaTicker {
 
     private void weigh(List<Report> answers, Gate gate) {
         List<Report> reports = new ArrayList<>(answers);
-        reports.add(engine.report());
+        Report own = engine.report();
+        reports.add(own);
         Report.newest(reports).ifPresent(newest -> newestNodes = ReplicaId.nodesOf(newest.members()));
         Report.newest(reports.stream()
                         .filter(report -> report.excludes(replica.id()))
                         .toList())
-                .ifPresentOrElse(replica::removedBy, () -> {
-                    if (replica.promises().weigh(answers, engine.members(), gate)) {
-                        gate.weigh(reports);
-                    }
-                });
+                .ifPresentOrElse(replica::removedBy, () -> replica.promises().weigh(answers, own, gate));
     }
 }

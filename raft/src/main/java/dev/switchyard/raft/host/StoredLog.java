@@ -1,5 +1,7 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.raft.store.LogIndex;
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Replica;
@@ -18,14 +20,14 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's files, made ready for one run of Ratis. Its machine is as far on as bookmarks allow, and Ratis's folder
- * has only the log from there.
+ * A replica's files, made ready for one run of Ratis. Its machine is as far on as bookmarks allow, and the recent
+ * files have only the log from there.
  *
  * @param passed the snapshot, if any, and the bookmarks up to the one that the machine goes on from
  */
-record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List<Bookmark> passed, long firstRecent) {
-    /** The machine must have been restored from the snapshot. For {@code thorough}, see {@link LogFolder#repair}. */
-    static StoredLog open(ReplicaFolder folder, Snapshots snapshots, MachineDriver driver, boolean thorough)
+record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List<Bookmark> passed, LogIndex index) {
+    /** The machine must have been restored from the snapshot. */
+    static StoredLog open(ReplicaFolder folder, Snapshots snapshots, MachineDriver driver)
             throws IOException {
         Disk.createFolder(folder.segments());
         snapshots.dropReplacedLog(folder);
@@ -41,11 +43,13 @@ record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List
             usable.removeIf(mark -> mark.last().index() > chosen);
             archive.giveBack(chosen, folder.segments());
             long before = Math.max(snapshotIndex, archive.lastIndex());
-            long next = recent.repair(before, thorough);
+            LogIndex index = recent.repair(before);
+            Position last = index.last();
+            long next = (last == null ? before : last.index()) + 1;
             // A log that was cut, or is older than the bookmark, must be filled by a leader from further back.
-            if (usable.isEmpty() || recent.holds(usable.get(usable.size() - 1).last())) {
+            if (usable.isEmpty() || usable.get(usable.size() - 1).last().equals(index.positionOf(chosen))) {
                 StoredLog log =
-                        new StoredLog(recent, archive, bookmarks, passed(snapshots.latest(), usable), before + 1);
+                        new StoredLog(recent, archive, bookmarks, passed(snapshots.latest(), usable), index);
                 folder.prepare(log.start());
                 return log;
             }

@@ -1,30 +1,53 @@
 package dev.switchyard.raft.internals;
 
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
-import org.jspecify.annotations.Nullable;
+import org.apache.ratis.util.MemoizedSupplier;
 
 /**
- * What Ratis has no setting or public method for, so that it takes reflection on a started server. If an upgrade renames
- * a member, every replica fails to open.
+ * What Ratis has no setting or public method for, so that it takes reflection. If an upgrade renames a member, every
+ * replica fails to open.
  */
 public final class RatisInternals {
-    private final EntryCache entries;
+    private RatisInternals() {}
+
+    /** Opens a log and gives it to a server that has not started. {@link RaftLog} is public, but has no factory. */
+    public static void plugLog(RaftServer.Division division, RaftLog log) throws IOException {
+        List<LogEntryProto> configurations = new ArrayList<>();
+        log.open(log.getSnapshotIndex(), configurations::add);
+        try {
+            Object state = read(division, "state");
+            field(state, "log").set(state, MemoizedSupplier.valueOf(() -> log));
+            Method configure = state.getClass().getDeclaredMethod("setRaftConf", RaftConfiguration.class);
+            configure.setAccessible(true);
+            for (LogEntryProto entry : configurations) {
+                configure.invoke(state, LogProtoUtils.toRaftConfiguration(entry));
+            }
+        } catch (ReflectiveOperationException e) {
+            throw otherRelease(e);
+        }
+    }
 
     /**
      * @param applier replaces the signal that wakes the thread which applies entries
      * @param inline whether the calling thread should finish an append itself, and spare the server's own a wake-up
      */
-    public RatisInternals(
+    public static void saveWakeUps(
             RaftServer server, RaftServer.Division division, AwaitForSignal applier, BooleanSupplier inline) {
         try {
             // It only makes a leader step down after a pause, which ReplicaTicker does too.
@@ -33,31 +56,16 @@ public final class RatisInternals {
             field(updater, "awaitForSignal").set(updater, applier);
             Field pool = field(division, "serverExecutor");
             pool.set(division, new Shortcut((ExecutorService) pool.get(division), inline));
-            entries = new EntryCache(division);
         } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This is not the release of Ratis that Switchyard was built for", e);
+            throw otherRelease(e);
         }
     }
 
-    public EntryCache entries() {
-        return entries;
+    private static IllegalStateException otherRelease(ReflectiveOperationException cause) {
+        return new IllegalStateException("This is not the release of Ratis that Switchyard was built for", cause);
     }
 
-    static Method method(Class<?> owner, String name, Class<?>... parameters) throws NoSuchMethodException {
-        Method method = owner.getDeclaredMethod(name, parameters);
-        method.setAccessible(true);
-        return method;
-    }
-
-    public static @Nullable Object call(Method method, Object owner, Object... arguments) {
-        try {
-            return method.invoke(owner, arguments);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("Ratis failed in " + method.getName(), e);
-        }
-    }
-
-    public static Object read(Object owner, String name) throws ReflectiveOperationException {
+    private static Object read(Object owner, String name) throws ReflectiveOperationException {
         return field(owner, name).get(owner);
     }
 

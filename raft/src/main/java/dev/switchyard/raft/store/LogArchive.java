@@ -13,11 +13,11 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log between the snapshot and Ratis's own files. Ratis reads every file in its folder at a start and keeps a record
- * of each entry on the heap, so files that a start no longer needs move here. All their entries are committed.
+ * The log between the snapshot and the {@link LogFolder}. A start reads every file in that, so files that a start no longer
+ * needs move here. All their entries are committed.
  */
 public final class LogArchive {
-    /** Ratis starts a new file with each term, so a file's name can give the term of all its entries. */
+    /** Each term starts a new file, so a file's name can give the term of all its entries. */
     private static final Pattern NAME = Pattern.compile("log_(\\d+)-(\\d+)_term_(\\d+)");
 
     public record Filed(LogFile file, long term) {}
@@ -75,7 +75,7 @@ public final class LogArchive {
         return floor != null && floor.getValue().file.holds(index) ? floor.getValue() : null;
     }
 
-    /** Links closed files of Ratis's, which may delete its own names for them afterwards. */
+    /** Links closed files of the recent log, whose own names may be deleted afterwards. */
     public void add(List<Filed> closed) throws IOException {
         for (Filed filed : closed) {
             LogFile file = filed.file;
@@ -85,14 +85,14 @@ public final class LogArchive {
         Disk.sync(folder);
     }
 
-    /** Returns the files from an index on to Ratis's folder, newest first, so that a crash leaves no gap. */
-    public void giveBack(long fromIndex, Path ratisFolder) throws IOException {
+    /** Returns the files from an index on to the recent log, newest first, so that a crash leaves no gap. */
+    public void giveBack(long fromIndex, Path recentFolder) throws IOException {
         for (Filed filed : byFirst.descendingMap().values()) {
             LogFile file = filed.file;
             if (file.last() < fromIndex) {
                 return;
             }
-            Path own = ratisFolder.resolve(LogFolder.closedName(file.first(), file.last()));
+            Path own = recentFolder.resolve(LogFolder.closedName(file.first(), file.last()));
             if (!Files.exists(own)) {
                 Files.move(file.path(), own);
             }

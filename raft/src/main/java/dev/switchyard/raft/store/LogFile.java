@@ -1,5 +1,6 @@
 package dev.switchyard.raft.store;
 
+import java.util.function.Consumer;
 import dev.switchyard.raft.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,11 +51,17 @@ public record LogFile(Path path, long first, long last) {
     public record Intact(long next, long bytes) {}
 
     public Intact check() throws IOException {
+        return check(entry -> {});
+    }
+
+    /** @param each sees the entries of that part, whose bytes last only for the call */
+    Intact check(Consumer<LogEntryProto> each) throws IOException {
         try (SegmentReader reader = new SegmentReader(path)) {
             Intact intact = new Intact(first, reader.goodBytes());
-            for (var entry = reader.next();
+            for (var entry = reader.borrowNext();
                     entry != null && entry.getIndex() == intact.next && intact.next <= last;
-                    entry = reader.next()) {
+                    entry = reader.borrowNext()) {
+                each.accept(entry);
                 intact = new Intact(intact.next + 1, reader.goodBytes());
             }
             return intact;

@@ -1,9 +1,9 @@
 package dev.switchyard.raft.store;
 
+import java.util.Collections;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.Position;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,81 +14,80 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The files of one Ratis log, for what Ratis does not do: repair, reads that bypass its cache, and folder syncs. */
-public final class LogFolder implements AutoCloseable {
+/** The recent files of one log, which a start reads. Older ones are in the {@link LogArchive}. */
+public record LogFolder(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
-    /** Longer than Ratis ever makes a file. */
-    private static final long STRETCHED_BYTES = LogFile.MAX_SEGMENT_BYTES + 2L * LogFile.MAX_STORED_ENTRY_BYTES;
-
-    private final Path folder;
-    private @Nullable Written written;
-
-    private record Written(long first, RandomAccessFile file) {}
-
-    /** Told of the entries whose files Ratis has just closed. */
-    public interface Closed {
-        void accept(long first, long last);
-    }
-
-    public LogFolder(Path folder) {
-        this.folder = folder;
-    }
-
     /**
      * Cuts the log at its first damage or gap, and drops it if it does not go on from what came before. That can lose
      * committed entries, so it is safe only behind the gate.
      *
      * @param before the last index of the snapshot or the archive
-     * @param thorough whether to read every file, and not only the last two, where a crash leaves its marks
-     * @return the index after the last entry
+     * @return what is left, all of which has been checked, and is durable and in closed files
      */
-    public long repair(long before, boolean thorough) throws IOException {
+    public LogIndex repair(long before) throws IOException {
         List<LogFile> segments = segments();
-        long next = before + 1;
-        int kept = 0;
         // A crash during a trim can leave stray files before the part that matters.
         while (segments.size() > 1 && segments.get(0).last() <= before) {
             Files.delete(segments.remove(0).path());
         }
+        LogIndex index = new LogIndex();
+        long next = segments.isEmpty() ? before + 1 : Math.min(before + 1, segments.get(0).first());
         for (LogFile segment : segments) {
-            if (kept == 0 ? segment.first() > next : segment.first() != next) {
+            if (segment.first() != next) {
                 break;
             }
-            next = thorough || kept >= segments.size() - 2 ? cutAtDamage(segment) : segment.last() + 1;
-            kept++;
+            next = closeAt(segment, segment.check(index::add));
+            if (segment.last() != LogFile.OPEN && next <= segment.last()) {
+                LOG.warn("{} is damaged at entry {}; the log from there on will come from a peer", segment.path(), next);
+            }
         }
+        boolean continues = next > before + 1;
         for (LogFile segment : segments()) {
-            if (next <= before + 1 || segment.first() >= next) {
+            if (!continues || segment.first() >= next) {
                 LOG.info("Dropping {}, which does not continue the log", segment.path());
                 Files.delete(segment.path());
             }
         }
-        Disk.sync(folder);
-        return next;
+        Disk.sync(path);
+        return continues ? index : new LogIndex();
     }
 
-    /** Returns the index after the last good entry. */
-    private long cutAtDamage(LogFile segment) throws IOException {
-        LogFile.Intact intact = segment.check();
-        long next = intact.next();
-        if (next == segment.first()) {
+    /** Makes a closed file of the part that is kept, and returns the index after it. */
+    private long closeAt(LogFile segment, LogFile.Intact kept) throws IOException {
+        if (kept.next() == segment.first()) {
             Files.delete(segment.path());
-            return next;
+        } else if (kept.next() - 1 != segment.last()) {
+            try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
+                // Also makes durable what a killed process wrote and did not sync.
+                file.truncate(kept.bytes()).force(true);
+            }
+            Disk.rename(segment.path(), path.resolve(closedName(segment.first(), kept.next() - 1)));
         }
-        try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
-            // Also makes durable what a killed process left in the page cache, since Ratis takes it to be flushed.
-            file.truncate(intact.bytes()).force(true);
+        return kept.next();
+    }
+
+    /** Removes the entries from an index on, newest first, so that a crash leaves no gap. All files must be closed. */
+    void cutFrom(long index) throws IOException {
+        List<LogFile> segments = segments();
+        Collections.reverse(segments);
+        for (LogFile segment : segments) {
+            if (segment.last() >= index) {
+                LogFile.Intact kept = new LogFile(segment.path(), segment.first(), index - 1).check();
+                if (kept.next() < index) {
+                    throw new LogFile.DamagedException(segment.path() + " is damaged at entry " + kept.next());
+                }
+                closeAt(segment, kept);
+                Disk.sync(path);
+            }
         }
-        if (segment.last() != LogFile.OPEN && next <= segment.last()) {
-            LOG.warn("{} is damaged at entry {}; the log from there on will come from a peer", segment.path(), next);
-            Disk.rename(segment.path(), folder.resolve(closedName(segment.first(), next - 1)));
-        }
-        return next;
+    }
+
+    static String openName(long first) {
+        return "log_inprogress_" + first;
     }
 
     static String closedName(long first, long last) {
@@ -99,7 +98,7 @@ public final class LogFolder implements AutoCloseable {
         for (LogFile segment : segments()) {
             Files.delete(segment.path());
         }
-        Disk.sync(folder);
+        Disk.sync(path);
     }
 
     /** Reads from one file: at least one entry, or none if no file has that index. */
@@ -122,33 +121,9 @@ public final class LogFolder implements AutoCloseable {
         }
     }
 
-    /**
-     * Called before each flush, to finish what Ratis does for a new file. It syncs the file's contents but not its name,
-     * which a power cut could lose. And it writes zeros ahead of each entry unless the file is long enough already, so
-     * the file is stretched, sparsely. Ratis cuts it back when it is done with it, which is how a roll shows here.
-     */
-    public synchronized void prepareIfRolled(Closed closed) throws IOException {
-        Written before = written;
-        if (before != null && before.file().length() == STRETCHED_BYTES) {
-            return;
-        }
-        close();
-        Disk.sync(folder);
-        for (LogFile segment : segments()) {
-            if (segment.last() == LogFile.OPEN) {
-                written = new Written(
-                        segment.first(), new RandomAccessFile(segment.path().toFile(), "rw"));
-                written.file().setLength(STRETCHED_BYTES);
-                if (before != null) {
-                    closed.accept(before.first(), segment.first() - 1);
-                }
-            }
-        }
-    }
-
     public List<LogFile> segments() throws IOException {
         List<LogFile> segments = new ArrayList<>();
-        for (Path file : Disk.list(folder)) {
+        for (Path file : Disk.list(path)) {
             Matcher name = SEGMENT.matcher(file.getFileName().toString());
             if (name.matches()) {
                 segments.add(
@@ -159,13 +134,5 @@ public final class LogFolder implements AutoCloseable {
         }
         segments.sort(Comparator.comparingLong(LogFile::first));
         return segments;
-    }
-
-    @Override
-    public synchronized void close() throws IOException {
-        if (written != null) {
-            written.file().close();
-            written = null;
-        }
     }
 }

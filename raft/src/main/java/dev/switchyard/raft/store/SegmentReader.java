@@ -1,5 +1,6 @@
 package dev.switchyard.raft.store;
 
+import java.util.function.IntFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Encoder;
@@ -21,8 +22,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one of Ratis's log files in order: a header, then for each entry a varint length, the protobuf and a CRC32C of
- * both. Ratis's own reader can only load a whole file into its cache, and cannot say where the damage starts.
+ * Reads one log file in order: a header, then for each entry a varint length, the protobuf and a CRC32C of both. That is
+ * Ratis's format, in which earlier releases wrote too.
  */
 public final class SegmentReader implements AutoCloseable {
     private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
@@ -30,6 +31,7 @@ public final class SegmentReader implements AutoCloseable {
     private final DataInputStream input;
     private final boolean headed;
     private long goodBytes;
+    private byte[] lent = new byte[0];
 
     public SegmentReader(Path file) throws IOException {
         input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
@@ -55,22 +57,35 @@ public final class SegmentReader implements AutoCloseable {
     /** The next entry; null at the end of the file or at the first damage. */
     @Nullable
     public LogEntryProto next() throws IOException {
+        return next(byte[]::new);
+    }
+
+    /** As {@link #next}, but the following call overwrites the entry's bytes. */
+    @Nullable
+    LogEntryProto borrowNext() throws IOException {
+        return next(length -> {
+            lent = lent.length < length ? new byte[length + length / 4] : lent;
+            return lent;
+        });
+    }
+
+    private @Nullable LogEntryProto next(IntFunction<byte[]> room) throws IOException {
         try {
             int length = nextLength();
             if (length <= 0) {
                 return null;
             }
             Encoder prefix = new Encoder().putVarint(length);
-            byte[] entry = new byte[length];
-            input.readFully(entry);
+            byte[] entry = room.apply(length);
+            input.readFully(entry, 0, length);
             CRC32C crc = new CRC32C();
             crc.update(prefix.array(), 0, prefix.size());
-            crc.update(entry);
+            crc.update(entry, 0, length);
             if (input.readInt() != (int) crc.getValue()) {
                 return null;
             }
             goodBytes += prefix.size() + length + Integer.BYTES;
-            CodedInputStream aliasing = UnsafeByteOperations.unsafeWrap(entry).newCodedInput();
+            CodedInputStream aliasing = UnsafeByteOperations.unsafeWrap(entry, 0, length).newCodedInput();
             aliasing.enableAliasing(true);
             return LogEntryProto.parseFrom(aliasing);
         } catch (EOFException | InvalidProtocolBufferException torn) {

@@ -63,7 +63,7 @@ class BookmarkTest {
                             .segments()
                             .get(0)
                             .first())
-                    .as("the first entry that Ratis loaded")
+                    .as("the first entry that the start read")
                     .isGreaterThan(25);
             assertWholeLogIsReadable(hosts);
         }

@@ -46,6 +46,7 @@ final class Hosts implements AutoCloseable {
     private final Map<String, Node> running = new ConcurrentHashMap<>();
     private final Set<String> isolated = ConcurrentHashMap.newKeySet();
     private final Set<String> deaf = ConcurrentHashMap.newKeySet();
+    private final Set<String> mute = ConcurrentHashMap.newKeySet();
     final AtomicInteger votesAskedByTheDeaf = new AtomicInteger();
     private final Map<String, ListMachine.Hindrances> hindrances = new ConcurrentHashMap<>();
     private final List<String> acknowledged = new ArrayList<>();
@@ -126,9 +127,14 @@ final class Hosts implements AutoCloseable {
         deaf.add(name);
     }
 
+    /** It answers, but makes no calls. */
+    void mute(String name) {
+        mute.add(name);
+    }
+
     private String addressOf(String from, String to) {
         Node node = running.get(to);
-        return node == null || isolated.contains(from) || isolated.contains(to) || deaf.contains(to)
+        return node == null || isolated.contains(from) || isolated.contains(to) || deaf.contains(to) || mute.contains(from)
                 ? null
                 : node.address();
     }

@@ -38,7 +38,7 @@ class LoadersTest {
     }
 
     @Test
-    void anElectedReplicaLoadsWhileAllOrdinaryThreadsAreTaken() {
+    void anElectedReplicaLoadsWhileAllOrdinaryThreadsAreTaken() throws IOException {
         addOrdinaryLoads(Loaders.THREADS + 1);
         await("all threads are taken", () -> ordinaryLoadsBegun.get() >= Loaders.THREADS);
 
@@ -50,7 +50,7 @@ class LoadersTest {
     }
 
     @Test
-    void anElectedReplicaLoadsWhileOthersAreHeldForCatchingUp() {
+    void anElectedReplicaLoadsWhileOthersAreHeldForCatchingUp() throws IOException {
         addReplicaThatIsCatchingUp();
         addOrdinaryLoads(1);
 
@@ -76,11 +76,15 @@ class LoadersTest {
         assertThat(reportOf(loading).unprepared()).isFalse();
     }
 
-    private void assertAnElectedReplicaLoads() {
+    private void assertAnElectedReplicaLoads() throws IOException {
         CompletableFuture<Boolean> wasElected = new CompletableFuture<>();
         hindrances.preparation =
                 () -> wasElected.complete("a".equals(hosts.status("a").leader()));
-        open(hosts.group, List.of("a"));
+        hosts.mute("b");
+        hosts.hindrances("b").preparation = release::join;
+        hosts.start("b").found(hosts.group, List.of("a", "b"));
+        hosts.host("b").replica(hosts.group).gate().openForNewcomer();
+        open(hosts.group, List.of("a", "b"));
         hosts.append(1, 100);
         assertThat(wasElected).isCompletedWithValue(true);
         // A replica that opens later must not take it, and ask for the status of a node that is being stopped.

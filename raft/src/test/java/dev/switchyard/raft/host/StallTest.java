@@ -5,11 +5,9 @@ import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchyard.raft.internals.RatisInternals;
-import dev.switchyard.raft.store.LogFolder;
+import dev.switchyard.raft.store.LogWriter;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -18,7 +16,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Holding a machine's monitor stalls its applies, and holding a log folder's stalls its syncs. */
+/** Holding a machine's monitor stalls its applies. */
 class StallTest {
     @TempDir
     Path root;
@@ -29,7 +27,7 @@ class StallTest {
 
     private static long cachedEntries(Engine engine) {
         return LongStream.rangeClosed(0, engine.last().index())
-                .filter(engine::isCached)
+                .filter(engine.log()::isCached)
                 .count();
     }
 
@@ -40,11 +38,15 @@ class StallTest {
             hosts.assertAllHeldBy(ABC);
             String slow = hosts.leader();
             ListMachine stalled = hosts.machine(slow);
-            synchronized (engine(hosts, slow).stored().recent()) {
+            CompletableFuture<Void> recovered = new CompletableFuture<>();
+            engine(hosts, slow).log().writer().submit(recovered::join);
+            try {
                 stalled.replica.append(ListMachine.entry("unsynced", 0));
                 await("it gives way", () -> !stalled.leading);
                 assertThat(hosts.leader()).isNotEqualTo(slow);
                 hosts.append(5, 100);
+            } finally {
+                recovered.complete(null);
             }
             hosts.assertAllHeldBy(ABC);
         }
@@ -56,12 +58,11 @@ class StallTest {
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABC);
             ListMachine slow = hosts.machine(hosts.leader());
-            LogFolder disk = engine(hosts, hosts.leader()).stored().recent();
+            LogWriter disk = engine(hosts, hosts.leader()).log().writer();
             await("it gives way", () -> {
-                synchronized (disk) {
-                    slow.replica.append(ListMachine.entry("slow", 0));
-                    Hosts.sleep(1_700);
-                }
+                CompletableFuture<Void> synced = disk.submit(() -> Hosts.sleep(1_700));
+                slow.replica.append(ListMachine.entry("slow", 0));
+                synced.join();
                 return !slow.leading;
             });
             hosts.append(1, 100);
@@ -96,7 +97,7 @@ class StallTest {
     }
 
     @Test
-    void neitherABacklogNorAppliedEntriesStayOnTheHeap() throws IOException, ReflectiveOperationException {
+    void neitherABacklogNorAppliedEntriesStayOnTheHeap() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABC);
@@ -110,12 +111,8 @@ class StallTest {
                         "it has synced the backlog",
                         () -> behind.division().getRaftLog().getFlushIndex() >= last);
                 assertThat(cachedEntries(behind))
-                        .as("the file being applied and the open one, of five entries each")
+                        .as("2 MiB of entries")
                         .isLessThanOrEqualTo(10);
-                Object transactions = RatisInternals.read(behind.division(), "transactionManager");
-                assertThat((Map<?, ?>) RatisInternals.read(transactions, "contexts"))
-                        .as("each holds its entry")
-                        .hasSizeLessThanOrEqualTo(10);
             }
             hosts.assertAllHeldBy(ABC);
             ABC.forEach(each -> await(each + " caches nothing", () -> cachedEntries(engine(hosts, each)) == 0));

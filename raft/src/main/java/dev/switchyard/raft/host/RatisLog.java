@@ -1,0 +1,268 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.store.EntryCache;
+import dev.switchyard.raft.store.LogFile;
+import dev.switchyard.raft.store.LogFolder;
+import dev.switchyard.raft.store.LogIndex;
+import dev.switchyard.raft.store.LogWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.metrics.RaftLogMetrics;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ratis's view of a replica's log. Its own log has the same files, but fills the page cache and the heap with entries that
+ * nobody reads again, sums them in Java, and makes an entry wait while it starts a new file.
+ */
+final class RatisLog extends RaftLogBase {
+    private final Engine engine;
+    private final RaftServer.Division division;
+    private final LogFolder folder;
+    private final LogWriter writer;
+
+    /** Guards the index, the cache and the count of cuts. */
+    private final Object lock = new Object();
+
+    private final LogIndex index;
+    private final EntryCache cache;
+    private long cuts;
+    private volatile long syncedIndex;
+
+    RatisLog(Engine engine, RaftServer.Division division, RaftProperties properties) {
+        super(division.getMemberId(), engine.machine()::snapshotIndex, properties);
+        this.engine = engine;
+        this.division = division;
+        folder = engine.stored().recent();
+        index = engine.stored().index();
+        RatisReplica replica = engine.replica();
+        long heapBytes = RatisSettings.heapBytesForOneLog(replica.host().config().expectedReplicas());
+        cache = new EntryCache(heapBytes);
+        writer = new LogWriter(
+                "raft-log-" + replica.group(),
+                folder,
+                Math.min(LogFile.MAX_SEGMENT_BYTES, heapBytes / 2),
+                failure -> replica.host().fail("The log of " + replica.group() + " cannot be written", failure));
+        Position last = index.last();
+        syncedIndex = last == null ? getSnapshotIndex() : last.index();
+    }
+
+    @Override
+    protected void openImpl(long lastIndexInSnapshot, Consumer<LogEntryProto> configurations) {
+        index.configurations().forEach(configurations);
+    }
+
+    @Override
+    protected CompletableFuture<Long> appendEntryImpl(LogEntryProto entry, @Nullable TransactionContext unused) {
+        synchronized (lock) {
+            checkLogState();
+            validateLogEntry(entry);
+            index.add(entry);
+            cache.add(entry);
+        }
+        return whenSynced(writer.append(entry), entry.getIndex());
+    }
+
+    /** A follower's. It skips what it holds, and cuts its log where the leader's differs. */
+    @Override
+    protected List<CompletableFuture<Long>> appendImpl(List<LogEntryProto> entries) {
+        List<CompletableFuture<Long>> synced = new ArrayList<>();
+        for (LogEntryProto entry : entries) {
+            Position held = positionOf(entry.getIndex());
+            if (held != null && held.term() != entry.getTerm()) {
+                synced.add(truncateImpl(entry.getIndex()));
+            }
+            if (held == null || held.term() != entry.getTerm()) {
+                synced.add(appendEntryImpl(entry, null));
+            }
+        }
+        return synced;
+    }
+
+    @Override
+    protected CompletableFuture<Long> truncateImpl(long from) {
+        synchronized (lock) {
+            checkLogState();
+            index.dropFrom(from);
+            cache.dropFrom(from);
+            setSynced(Math.min(syncedIndex, from - 1));
+            cuts++;
+        }
+        return whenSynced(writer.cutFrom(from), from - 1);
+    }
+
+    /** Ratis makes one change at a time, so no cut comes between a change and this call. */
+    private CompletableFuture<Long> whenSynced(CompletableFuture<Void> durable, long lastIndex) {
+        long cutsBefore = cuts;
+        return durable.thenApply(done -> {
+            synchronized (lock) {
+                // After a later cut, this index may be that of another entry, which is still to be written.
+                if (cuts == cutsBefore) {
+                    setSynced(Math.max(syncedIndex, lastIndex));
+                    cache.dropExcess(syncedIndex);
+                }
+            }
+            engine.appenders().forEach(Appender::onOwnSync);
+            return lastIndex;
+        });
+    }
+
+    /** Neither a follower's answer nor a leader's commit can count an entry before it is noted here. */
+    private void setSynced(long entry) {
+        Position position = index.positionOf(entry);
+        engine.replica().promises().noteLog(position != null ? position : engine.snapshots().last());
+        syncedIndex = entry;
+    }
+
+    /** It blocks. The file with the last entry stays, so that the log always knows its end. */
+    @Override
+    protected CompletableFuture<Long> purgeImpl(long through) {
+        updateSnapshotIndexFromStateMachine();
+        return HostContext.attempt(() -> {
+            for (LogFile file : folder.segments()) {
+                if (!dropFromIndex(file, through)) {
+                    break;
+                }
+                Files.delete(file.path());
+            }
+            return CompletableFuture.completedFuture(getStartIndex() - 1);
+        });
+    }
+
+    private boolean dropFromIndex(LogFile file, long through) {
+        synchronized (lock) {
+            boolean dropped =
+                    file.first() == index.first() && file.last() <= through && index.positionOf(file.last() + 1) != null;
+            if (dropped) {
+                index.dropBefore(file.last() + 1);
+                cache.dropThrough(file.last());
+            }
+            return dropped;
+        }
+    }
+
+    /** About that many bytes of entries; none if only the disk has the first. */
+    List<LogEntryProto> cached(long from, long to, int maxBytes) {
+        synchronized (lock) {
+            return cache.read(from, to, maxBytes);
+        }
+    }
+
+    LogWriter writer() {
+        return writer;
+    }
+
+    boolean isCached(long entry) {
+        synchronized (lock) {
+            return cache.has(entry);
+        }
+    }
+
+    void forgetThrough(long entry) {
+        synchronized (lock) {
+            cache.dropThrough(Math.min(entry, syncedIndex));
+        }
+    }
+
+    @Nullable
+    Position positionOf(long entry) {
+        synchronized (lock) {
+            return index.positionOf(entry);
+        }
+    }
+
+    /** Only the applier asks. */
+    @Override
+    public LogEntryProto get(long entry) {
+        return engine.machine().entryToApply(engine, entry);
+    }
+
+    @Override
+    public @Nullable TermIndex getTermIndex(long entry) {
+        Position position = positionOf(entry);
+        return position == null ? null : position.toTermIndex();
+    }
+
+    @Override
+    public @Nullable TermIndex getLastEntryTermIndex() {
+        synchronized (lock) {
+            Position last = index.last();
+            return last == null ? null : last.toTermIndex();
+        }
+    }
+
+    /** A leader looks for configurations among the entries that it has committed. */
+    @Override
+    public LogEntryHeader[] getEntries(long from, long before) {
+        synchronized (lock) {
+            List<LogEntryHeader> headers = new ArrayList<>();
+            for (long entry = Math.max(from, index.first()); entry < Math.min(before, getNextIndex()); entry++) {
+                headers.add(LogEntryHeader.valueOf(
+                        Objects.requireNonNull(getTermIndex(entry)),
+                        index.isConfiguration(entry)
+                                ? LogEntryBodyCase.CONFIGURATIONENTRY
+                                : LogEntryBodyCase.STATEMACHINELOGENTRY));
+            }
+            return headers.toArray(LogEntryHeader[]::new);
+        }
+    }
+
+    @Override
+    public long getStartIndex() {
+        synchronized (lock) {
+            return index.first();
+        }
+    }
+
+    @Override
+    public long getFlushIndex() {
+        return syncedIndex;
+    }
+
+    @Override
+    public void persistMetadata(RaftStorageMetadata termAndVote) throws IOException {
+        division.getRaftStorage().getMetadataFile().persist(termAndVote);
+        Disk.sync(folder.path());
+    }
+
+    @Override
+    public RaftStorageMetadata loadMetadata() throws IOException {
+        return division.getRaftStorage().getMetadataFile().getMetadata();
+    }
+
+    @Override
+    public RaftLogMetrics getRaftLogMetrics() {
+        return committed -> {};
+    }
+
+    @Override
+    public EntryWithData getEntryWithData(long entry) {
+        throw new UnsupportedOperationException("Appender reads entries");
+    }
+
+    @Override
+    public CompletableFuture<Long> onSnapshotInstalled(long lastIndex) {
+        throw new UnsupportedOperationException("a snapshot is installed between two runs");
+    }
+
+    @Override
+    public void close() throws IOException {
+        super.close();
+        writer.close();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.switchyard.raft.store;
+
+import java.nio.channels.ClosedChannelException;
+import dev.switchyard.raft.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+
+/**
+ * The thread that changes the end of one log. All that arrives during a sync shares the next one. Ratis bounds its queue:
+ * a leader has a limit on entries that are not committed, and a follower takes one request at a time.
+ */
+public final class LogWriter implements AutoCloseable {
+    private record Change(Disk.Step step, CompletableFuture<Void> durable) {}
+
+    private final LogFolder folder;
+    private final SegmentWriter segments;
+    private final Consumer<Throwable> onFailure;
+    private final BlockingQueue<Change> queue = new LinkedBlockingQueue<>();
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final Thread thread;
+    private boolean closing;
+
+    /** @param onFailure told once, after which nothing becomes durable */
+    public LogWriter(String name, LogFolder folder, long segmentBytes, Consumer<Throwable> onFailure) {
+        this.folder = folder;
+        this.onFailure = onFailure;
+        segments = new SegmentWriter(folder.path(), segmentBytes);
+        thread = new Thread(this::run, name);
+        thread.setDaemon(true);
+        thread.setPriority(Thread.NORM_PRIORITY);
+        thread.start();
+    }
+
+    public boolean isCurrentThread() {
+        return Thread.currentThread().equals(thread);
+    }
+
+    /** Futures complete in order, on the writer's thread. */
+    public CompletableFuture<Void> append(LogEntryProto entry) {
+        return submit(() -> segments.add(entry));
+    }
+
+    public CompletableFuture<Void> cutFrom(long index) {
+        return submit(() -> {
+            segments.finish();
+            folder.cutFrom(index);
+        });
+    }
+
+    /** Runs a step in its turn. */
+    public CompletableFuture<Void> submit(Disk.Step step) {
+        Change change = new Change(step, new CompletableFuture<>());
+        queue.add(change);
+        if (ended.isDone()) {
+            refuseTheRest();
+        }
+        return change.durable;
+    }
+
+    private void run() {
+        try (segments) {
+            while (!closing) {
+                writeRound();
+            }
+        } catch (Throwable failure) {
+            onFailure.accept(failure);
+        } finally {
+            ended.complete(null);
+            refuseTheRest();
+        }
+    }
+
+    private void refuseTheRest() {
+        for (Change change = queue.poll(); change != null; change = queue.poll()) {
+            change.durable.completeExceptionally(new ClosedChannelException());
+        }
+    }
+
+    private void writeRound() throws IOException, InterruptedException {
+        List<Change> round = new ArrayList<>();
+        round.add(queue.take());
+        queue.drainTo(round);
+        for (Change change : round) {
+            change.step.run();
+        }
+        segments.sync();
+        round.forEach(change -> change.durable.complete(null));
+        segments.rollIfFull();
+    }
+
+    /** Waits until all that was submitted is written. */
+    @Override
+    public void close() {
+        submit(() -> closing = true);
+        ended.join();
+    }
+}

@@ -1,0 +1,163 @@
+package dev.switchyard.raft.store;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import dev.switchyard.raft.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the files that {@link SegmentReader} reads, one after another. It writes whole blocks, past the page cache
+ * where the file system allows it: few entries are ever read back, and finding and clearing pages for them would cost
+ * more than the write and the sync together.
+ */
+final class SegmentWriter implements AutoCloseable {
+    private static final int BLOCK_BYTES = 4096;
+    private static final int FIRST_BUFFER_BYTES = 64 << 10;
+    private static final int ENOUGH_FOR_A_WRITE_BYTES = 512 << 10;
+    private static final int FRAME_BYTES = 5 + Integer.BYTES;
+    private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+
+    private final Path folder;
+    private final long fullBytes;
+    private final CRC32C crc = new CRC32C();
+
+    /** The file from {@link #bufferStart}, which is the start of a block, to its end. */
+    private ByteBuffer buffer = aligned(FIRST_BUFFER_BYTES);
+
+    private long bufferStart;
+    private @Nullable FileChannel file;
+    private long first;
+    private long next;
+    private long term;
+    private boolean unsynced;
+
+    SegmentWriter(Path folder, long fullBytes) {
+        this.folder = folder;
+        this.fullBytes = fullBytes;
+    }
+
+    /** The entry is durable only after {@link #sync}. A file holds entries of one term. */
+    void add(LogEntryProto entry) throws IOException {
+        if (file == null || isFull() || (next > first && entry.getTerm() != term)) {
+            finish();
+            begin(entry.getIndex());
+        }
+        int length = entry.getSerializedSize();
+        makeRoom(length + FRAME_BYTES);
+        int start = buffer.position();
+        CodedOutputStream out = CodedOutputStream.newInstance(buffer);
+        out.writeMessageNoTag(entry);
+        out.flush();
+        crc.reset();
+        crc.update(buffer.slice(start, buffer.position() - start));
+        buffer.putInt((int) crc.getValue());
+        term = entry.getTerm();
+        next++;
+        unsynced = true;
+    }
+
+    void sync() throws IOException {
+        if (file != null && unsynced) {
+            write(file);
+            file.force(false);
+            unsynced = false;
+        }
+    }
+
+    /** Lets the caller pay for a new file while no entry waits. */
+    void rollIfFull() throws IOException {
+        if (file != null && isFull()) {
+            finish();
+            begin(next);
+        }
+    }
+
+    private boolean isFull() {
+        return length() >= fullBytes;
+    }
+
+    private long length() {
+        return bufferStart + buffer.position();
+    }
+
+    /** Closes the open file for good. The next entry begins another. */
+    void finish() throws IOException {
+        if (file == null) {
+            return;
+        }
+        close();
+        Path path = folder.resolve(LogFolder.openName(first));
+        if (next == first) {
+            Files.delete(path);
+        } else {
+            Files.move(path, folder.resolve(LogFolder.closedName(first, next - 1)));
+        }
+    }
+
+    private void begin(long index) throws IOException {
+        file = open(Files.createFile(folder.resolve(LogFolder.openName(index))));
+        // Syncing a file does not make its name durable.
+        Disk.sync(folder);
+        first = index;
+        next = index;
+        bufferStart = 0;
+        buffer.clear().put(SegmentReader.header());
+    }
+
+    private static FileChannel open(Path path) throws IOException {
+        try {
+            if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+                return FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+            }
+        } catch (IOException | UnsupportedOperationException noDirectWrites) {
+            // If the file system has any other trouble, the next call meets it too.
+        }
+        return FileChannel.open(path, StandardOpenOption.WRITE);
+    }
+
+    private void makeRoom(int bytes) throws IOException {
+        if (buffer.remaining() < bytes && file != null && buffer.position() > ENOUGH_FOR_A_WRITE_BYTES) {
+            write(file);
+        }
+        if (buffer.remaining() < bytes) {
+            int needed = buffer.position() + bytes;
+            buffer = aligned(needed + needed / 4).put(buffer.flip());
+        }
+    }
+
+    /** The last block is padded with zeros, which end the log for a reader, and is written again with the next entries. */
+    private void write(FileChannel to) throws IOException {
+        int end = buffer.position();
+        int whole = end - end % BLOCK_BYTES;
+        buffer.put(ZEROS, 0, Math.floorMod(-end, BLOCK_BYTES)).flip();
+        while (buffer.hasRemaining()) {
+            to.write(buffer, bufferStart + buffer.position());
+        }
+        buffer.limit(end).position(whole).compact();
+        bufferStart += whole;
+    }
+
+    private static ByteBuffer aligned(int bytes) {
+        return ByteBuffer.allocateDirect(bytes + 2 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (FileChannel closing = file) {
+            sync();
+            if (closing != null) {
+                closing.truncate(length());
+            }
+        } finally {
+            file = null;
+        }
+    }
+}
