@@ -1,0 +1,15 @@
+package dev.switchyard.raft.gate;
+
+/** Ways to break the gate on purpose, each of which the simulation must catch. */
+enum Flaw {
+    NONE,
+    STARTS_OPEN,
+    WAITS_FOR_NOBODY,
+    VOTES_FOR_WORSE_LOGS,
+    REUSES_TERMS,
+    TRUSTS_ANY_DISK,
+    NOTES_NO_ENTRIES,
+    NOTES_NO_VOTES,
+    TRUSTS_ANY_MACHINE,
+    KEEPS_NO_RECORD
+}

@@ -1,0 +1,52 @@
+package dev.switchyard.raft.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.raft.gate.Invariants.Name;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** For more seeds, pass {@code -DgateSeeds=N}. */
+class GateSimulationTest {
+    private static final int SEEDS = Integer.getInteger("gateSeeds", 1_000);
+
+    /** A search ends at its first find. The rarest flaw shows in about one seed of a thousand. */
+    private static final int MOST_SEEDS_FOR_A_FLAW = 10_000;
+
+    static Optional<Name> brokenBy(long seed, Flaw flaw) {
+        try {
+            new GateSimulation(seed, flaw).storm().faultBesideADeadMachine();
+            return Optional.empty();
+        } catch (Invariants.Broken broken) {
+            return Optional.of(broken.name);
+        }
+    }
+
+    @Test
+    void gateKeepsEveryInvariant() {
+        LongStream.range(0, SEEDS).parallel().forEach(seed -> assertThat(brokenBy(seed, Flaw.NONE))
+                .as("seed " + seed)
+                .isEmpty());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "STARTS_OPEN, A_LEADER_HOLDS_ALL_THAT_WAS_COMMITTED",
+        "STARTS_OPEN, A_SUSPECT_DISK_WAITS_FOR_THE_DEAD",
+        "WAITS_FOR_NOBODY, A_LEADER_HOLDS_ALL_THAT_WAS_COMMITTED",
+        "VOTES_FOR_WORSE_LOGS, A_LEADER_HOLDS_ALL_THAT_WAS_COMMITTED",
+        "REUSES_TERMS, ONE_LEADER_A_TERM",
+        "TRUSTS_ANY_DISK, A_LEADER_HOLDS_ALL_THAT_WAS_COMMITTED",
+        "NOTES_NO_ENTRIES, A_LEADER_HOLDS_ALL_THAT_WAS_COMMITTED",
+        "NOTES_NO_VOTES, ONE_LEADER_A_TERM",
+        "TRUSTS_ANY_MACHINE, A_LEADER_HOLDS_ALL_THAT_WAS_COMMITTED",
+        "KEEPS_NO_RECORD, A_RESTART_WITHIN_ONE_BOOT_GOES_ON"
+    })
+    void gateThatIsBrokenOnPurposeIsCaught(Flaw flaw, Name invariant) {
+        assertThat(LongStream.range(0, MOST_SEEDS_FOR_A_FLAW).anyMatch(seed -> brokenBy(seed, flaw).equals(Optional.of(invariant))))
+                .isTrue();
+    }
+}

@@ -1,0 +1,282 @@
+package dev.switchyard.raft.gate;
+
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One run of a simulated replica's process: textbook Raft around the production {@link Gate} and {@link Promises}, which it
+ * calls where the host does. A {@link Flaw} leaves out one such call.
+ */
+final class Voter {
+    /** What is durable. An entry is its term. */
+    static final class Disk {
+        long term;
+        ReplicaId vote;
+        List<Long> log = new ArrayList<>();
+
+        Disk copy() {
+            Disk copy = new Disk();
+            copy.term = term;
+            copy.vote = vote;
+            copy.log = new ArrayList<>(log);
+            return copy;
+        }
+    }
+
+    private record Vote(long term, boolean granted) {}
+
+    private record Appended(long term, boolean matched) {}
+
+    final ReplicaId id;
+    final Gate gate;
+
+    /** The disk's entries, and then those that wait for a sync. */
+    final List<Long> log;
+
+    private final GateSimulation world;
+    private final Disk disk;
+    private final Promises promises;
+    private final List<Runnable> afterSync = new ArrayList<>();
+    private final Map<ReplicaId, Integer> matched = new HashMap<>();
+    private boolean leader;
+    private boolean asking;
+
+    Voter(GateSimulation world, ReplicaId id, Disk disk, BootRecord memory) {
+        this.world = world;
+        this.id = id;
+        this.disk = disk;
+        log = new ArrayList<>(disk.log);
+        gate = new Gate(id, GateSimulation.MEMBERS);
+        promises = new Promises(id, memory, world.newClock());
+        promises.checkDisk(entry -> has(Flaw.TRUSTS_ANY_DISK) || holds(entry), last());
+        if (has(Flaw.STARTS_OPEN)) {
+            gate.openForNewcomer();
+        } else if (has(Flaw.WAITS_FOR_NOBODY)) {
+            gate.declareCurrent();
+        } else if (has(Flaw.TRUSTS_ANY_MACHINE) && promises.incarnation() == null) {
+            gate.openOnProof(disk.term);
+        } else if (has(Flaw.KEEPS_NO_RECORD)) {
+            promises.forget();
+        }
+    }
+
+    private boolean has(Flaw flaw) {
+        return world.flaw == flaw;
+    }
+
+    boolean isLeader() {
+        return leader;
+    }
+
+    private Position at(int index) {
+        return index < 0 ? Position.START : new Position(log.get(index), index);
+    }
+
+    private Position last() {
+        return at(log.size() - 1);
+    }
+
+    private boolean holds(Position entry) {
+        return entry.index() < log.size() && at((int) entry.index()).equals(entry);
+    }
+
+    /** As {@code ReplicaTicker}. */
+    void tick() {
+        promises.review(gate, report().term());
+        if (asking || (gate.isCaughtUp() && promises.knowsAll(GateSimulation.MEMBERS))) {
+            return;
+        }
+        asking = true;
+        Long incarnation = promises.incarnation();
+        world.askAll(this, peer -> peer.answer(id, incarnation), reports -> {
+            asking = false;
+            promises.weigh(reports, report(), gate);
+        });
+    }
+
+    private Report answer(ReplicaId asker, Long incarnation) {
+        if (incarnation != null) {
+            promises.notePeer(asker, incarnation);
+        }
+        return report();
+    }
+
+    private Report report() {
+        return new Report(
+                id,
+                Math.max(last().term(), disk.term),
+                last(),
+                GateSimulation.MEMBERS,
+                -1,
+                0,
+                false,
+                false,
+                false,
+                false,
+                promises.incarnation(),
+                promises.peers());
+    }
+
+    private void meet(long term) {
+        if (term > disk.term) {
+            disk.term = term;
+            disk.vote = null;
+            leader = false;
+        }
+    }
+
+    /** As in a handover, with no pre-vote: Ratis raises the term before the gate is asked. */
+    void stand() {
+        if (leader || !gate.isOpen()) {
+            return;
+        }
+        meet(Math.max(disk.term + 1, gate.floorTerm()));
+        disk.vote = id;
+        long term = disk.term;
+        Position last = last();
+        if (!gate.admitsCandidate(term, last)) {
+            return;
+        }
+        noteVote(term);
+        Set<ReplicaId> votes = new HashSet<>(Set.of(id));
+        for (ReplicaId to : others()) {
+            world.<Vote>call(this, to, (peer, reply) -> reply.accept(peer.vote(id, term, last)), vote -> {
+                meet(vote.term);
+                if (vote.granted && disk.term == term && votes.add(to) && votes.size() == 2) {
+                    lead();
+                }
+            });
+        }
+    }
+
+    private Vote vote(ReplicaId candidate, long term, Position theirs) {
+        boolean admitted = gate.admitsCandidate(
+                has(Flaw.REUSES_TERMS) ? Long.MAX_VALUE : term,
+                has(Flaw.VOTES_FOR_WORSE_LOGS) ? new Position(Long.MAX_VALUE, 0) : theirs);
+        if (!admitted) {
+            return new Vote(gate.floorTerm(), false);
+        }
+        meet(term);
+        boolean granted =
+                term == disk.term && (disk.vote == null || disk.vote.equals(candidate)) && theirs.compareTo(last()) >= 0;
+        disk.vote = granted ? candidate : disk.vote;
+        noteVote(disk.term);
+        return new Vote(disk.term, granted);
+    }
+
+    private void noteVote(long term) {
+        if (!has(Flaw.NOTES_NO_VOTES)) {
+            promises.noteTerm(term);
+        }
+    }
+
+    private void lead() {
+        leader = true;
+        matched.clear();
+        world.checker.elected(id, disk.term, log);
+        propose();
+    }
+
+    void propose() {
+        if (leader) {
+            log.add(disk.term);
+        }
+    }
+
+    /** Sends one follower a few entries: mostly those that it lacks, so that it catches up in steps. */
+    void replicate(ReplicaId to, int back, int count) {
+        if (!leader || to.equals(id)) {
+            return;
+        }
+        long term = disk.term;
+        int from = Math.max(0, Math.min(log.size(), matched.getOrDefault(to, log.size())) - back);
+        int end = Math.min(log.size(), from + count);
+        Position previous = at(from - 1);
+        List<Long> entries = List.copyOf(log.subList(from, end));
+        world.<Appended>call(this, to, (peer, reply) -> peer.append(term, previous, entries, reply), reply -> {
+            meet(reply.term);
+            if (leader && disk.term == term && reply.matched) {
+                matched.merge(to, end, Math::max);
+                commit();
+            } else if (leader && disk.term == term) {
+                matched.remove(to);
+                replicateFrom(to, from / 2);
+            }
+        });
+    }
+
+    private void replicateFrom(ReplicaId to, int from) {
+        replicate(to, log.size() - from, 3);
+    }
+
+    /** As {@code Inbound} and {@code RatisLog}. */
+    private void append(long term, Position previous, List<Long> entries, Consumer<Appended> reply) {
+        if (!gate.isOpen() || !afterSync.isEmpty()) {
+            return;
+        }
+        if (!gate.admitsLeader(term) || term < disk.term) {
+            reply.accept(new Appended(Math.max(gate.floorTerm(), disk.term), false));
+            return;
+        }
+        meet(term);
+        boolean fits = holds(previous);
+        for (int i = 0; fits && i < entries.size(); i++) {
+            put((int) previous.index() + 1 + i, entries.get(i));
+        }
+        afterSync.add(() -> {
+            promises.noteTerm(term);
+            reply.accept(new Appended(term, fits));
+        });
+    }
+
+    private void put(int index, long term) {
+        if (index < log.size() && log.get(index) != term) {
+            log.subList(index, log.size()).clear();
+            disk.log.subList(Math.min(index, disk.log.size()), disk.log.size()).clear();
+            noteLog();
+        }
+        if (index == log.size()) {
+            log.add(term);
+        }
+    }
+
+    void sync() {
+        disk.log = new ArrayList<>(log);
+        noteLog();
+        afterSync.forEach(Runnable::run);
+        afterSync.clear();
+        commit();
+    }
+
+    private void noteLog() {
+        if (!has(Flaw.NOTES_NO_ENTRIES) || !gate.isCaughtUp()) {
+            promises.noteLog(at(disk.log.size() - 1));
+        }
+    }
+
+    private void commit() {
+        int held = Math.min(disk.log.size(), matched.values().stream().reduce(0, Math::max));
+        if (leader && held > 0 && log.get(held - 1) == disk.term) {
+            world.checker.committed(disk.term, log.subList(0, held));
+        }
+    }
+
+    /** The process ends, and that many of its unsynced entries reach the disk all the same. */
+    void die(int lucky) {
+        disk.log = new ArrayList<>(log.subList(0, Math.min(log.size(), disk.log.size() + lucky)));
+    }
+
+    List<ReplicaId> others() {
+        return GateSimulation.MEMBERS.stream()
+                .filter(member -> !member.equals(id))
+                .toList();
+    }
+}
