@@ -1,18 +1,18 @@
 package dev.switchyard.raft.gate;
 
-import java.util.function.LongSupplier;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * Incarnations grow, so that a dead process's last question cannot undo a later one. The clock only saves a round.
  */
 public final class Promises {
-    private static final SecureRandom RANDOM = new SecureRandom();
-
     /** The low bits of an incarnation, which keep apart two that are drawn at one time. */
     private static final int RANDOM_BITS = 20;
 
@@ -42,16 +40,18 @@ public final class Promises {
     private final ReplicaId self;
     private final BootRecord record;
     private final LongSupplier clockMs;
+    private final RandomGenerator random;
     private final Map<String, Long> peers = new HashMap<>();
     private Stage stage = Stage.SUSPECT;
     private long incarnation;
     private long term;
     private Position last = Position.START;
 
-    public Promises(ReplicaId self, BootRecord record, LongSupplier clockMs) {
+    public Promises(ReplicaId self, BootRecord record, LongSupplier clockMs, RandomGenerator random) {
         this.self = self;
         this.record = record;
         this.clockMs = clockMs;
+        this.random = random;
         drawAfter(0);
         Decoder in = record.read();
         if (in != null && in.getString().equals(self.toString())) {
@@ -89,7 +89,7 @@ public final class Promises {
 
     private void drawAfter(long earlier) {
         long time = Math.max(clockMs.getAsLong(), (earlier >> RANDOM_BITS) + 1);
-        incarnation = time << RANDOM_BITS | RANDOM.nextInt(1 << RANDOM_BITS);
+        incarnation = time << RANDOM_BITS | random.nextInt(1 << RANDOM_BITS);
     }
 
     /** Takes the peers' answers to one round of questions, and opens the gate if they or the record allow it. */

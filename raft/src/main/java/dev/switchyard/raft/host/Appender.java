@@ -248,9 +248,7 @@ final class Appender extends LogAppenderBase {
 
     /** Whether the match index is worth waking Ratis's leader thread for. */
     private boolean isNews() {
-        return mayCommitMore()
-                || getLeaderState().isFollowerBootstrapping(follower)
-                || engine.isHandingOver();
+        return mayCommitMore() || getLeaderState().isFollowerBootstrapping(follower) || engine.isHandingOver();
     }
 
     private void onMismatch(long first, AppendReply reply) {

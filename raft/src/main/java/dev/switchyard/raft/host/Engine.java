@@ -1,6 +1,5 @@
 package dev.switchyard.raft.host;
 
-import org.apache.ratis.conf.RaftProperties;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.internals.ApplierSignal;
 import dev.switchyard.raft.internals.RatisInternals;
@@ -25,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -101,7 +101,8 @@ final class Engine implements AutoCloseable {
         try {
             RatisInternals.plugLog(division, log);
             server.start();
-            RatisInternals.saveWakeUps(server, division, applier, () -> log.writer().isCurrentThread() || inbound.isAppending());
+            RatisInternals.saveWakeUps(
+                    server, division, applier, () -> log.writer().isCurrentThread() || inbound.isAppending());
         } catch (IOException | RuntimeException e) {
             division.close();
             server.close();

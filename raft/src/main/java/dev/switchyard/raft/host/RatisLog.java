@@ -51,7 +51,8 @@ final class RatisLog extends RaftLogBase {
         folder = engine.stored().recent();
         index = engine.stored().index();
         RatisReplica replica = engine.replica();
-        long heapBytes = RatisSettings.heapBytesForOneLog(replica.host().config().expectedReplicas());
+        long heapBytes =
+                RatisSettings.heapBytesForOneLog(replica.host().config().expectedReplicas());
         cache = new EntryCache(heapBytes);
         writer = new LogWriter(
                 "raft-log-" + replica.group(),
@@ -125,7 +126,9 @@ final class RatisLog extends RaftLogBase {
     /** Neither a follower's answer nor a leader's commit can count an entry before it is noted here. */
     private void setSynced(long entry) {
         Position position = index.positionOf(entry);
-        engine.replica().promises().noteLog(position != null ? position : engine.snapshots().last());
+        engine.replica()
+                .promises()
+                .noteLog(position != null ? position : engine.snapshots().last());
         syncedIndex = entry;
     }
 
@@ -146,8 +149,9 @@ final class RatisLog extends RaftLogBase {
 
     private boolean dropFromIndex(LogFile file, long through) {
         synchronized (lock) {
-            boolean dropped =
-                    file.first() == index.first() && file.last() <= through && index.positionOf(file.last() + 1) != null;
+            boolean dropped = file.first() == index.first()
+                    && file.last() <= through
+                    && index.positionOf(file.last() + 1) != null;
             if (dropped) {
                 index.dropBefore(file.last() + 1);
                 cache.dropThrough(file.last());

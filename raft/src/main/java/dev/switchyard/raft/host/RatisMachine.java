@@ -1,14 +1,13 @@
 package dev.switchyard.raft.host;
 
-import java.io.IOException;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import org.apache.ratis.server.raftlog.LogProtoUtils;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.Wire;
 import dev.switchyard.raft.store.Bookmarks;
 import dev.switchyard.raft.store.Snapshots;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -18,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;

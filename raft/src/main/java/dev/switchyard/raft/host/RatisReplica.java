@@ -1,7 +1,5 @@
 package dev.switchyard.raft.host;
 
-import java.util.function.Predicate;
-import dev.switchyard.raft.message.Position;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.Disk.Step;
@@ -9,6 +7,7 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.gate.BootRecord;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.gate.Promises;
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.store.ReplicaFolder;
@@ -18,12 +17,14 @@ import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,9 @@ final class RatisReplica {
         promises = new Promises(
                 identity.id(),
                 new BootRecord(
-                        memory == null ? null : memory.resolve(folder.group().toString())), System::currentTimeMillis);
+                        memory == null ? null : memory.resolve(folder.group().toString())),
+                System::currentTimeMillis,
+                new SecureRandom());
     }
 
     synchronized void open() {

@@ -1,15 +1,15 @@
 package dev.switchyard.raft.host;
 
-import dev.switchyard.raft.store.LogIndex;
-import dev.switchyard.raft.message.Position;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.Manifest;
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.store.Bookmarks;
 import dev.switchyard.raft.store.Bookmarks.Bookmark;
 import dev.switchyard.raft.store.LogArchive;
 import dev.switchyard.raft.store.LogFolder;
+import dev.switchyard.raft.store.LogIndex;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
 import java.io.IOException;
@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List<Bookmark> passed, LogIndex index) {
     /** The machine must have been restored from the snapshot. */
-    static StoredLog open(ReplicaFolder folder, Snapshots snapshots, MachineDriver driver)
-            throws IOException {
+    static StoredLog open(ReplicaFolder folder, Snapshots snapshots, MachineDriver driver) throws IOException {
         Disk.createFolder(folder.segments());
         snapshots.dropReplacedLog(folder);
         long snapshotIndex = snapshots.last().index();
@@ -48,8 +47,7 @@ record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List
             long next = (last == null ? before : last.index()) + 1;
             // A log that was cut, or is older than the bookmark, must be filled by a leader from further back.
             if (usable.isEmpty() || usable.get(usable.size() - 1).last().equals(index.positionOf(chosen))) {
-                StoredLog log =
-                        new StoredLog(recent, archive, bookmarks, passed(snapshots.latest(), usable), index);
+                StoredLog log = new StoredLog(recent, archive, bookmarks, passed(snapshots.latest(), usable), index);
                 folder.prepare(log.start());
                 return log;
             }

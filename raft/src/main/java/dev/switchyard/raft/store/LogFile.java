@@ -1,11 +1,11 @@
 package dev.switchyard.raft.store;
 
-import java.util.function.Consumer;
 import dev.switchyard.raft.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /** One file of a log, with the indexes that its name promises. */

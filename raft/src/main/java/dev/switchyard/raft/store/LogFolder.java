@@ -1,6 +1,5 @@
 package dev.switchyard.raft.store;
 
-import java.util.Collections;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.Position;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -35,14 +35,17 @@ public record LogFolder(Path path) {
             Files.delete(segments.remove(0).path());
         }
         LogIndex index = new LogIndex();
-        long next = segments.isEmpty() ? before + 1 : Math.min(before + 1, segments.get(0).first());
+        long next = segments.isEmpty()
+                ? before + 1
+                : Math.min(before + 1, segments.get(0).first());
         for (LogFile segment : segments) {
             if (segment.first() != next) {
                 break;
             }
             next = closeAt(segment, segment.check(index::add));
             if (segment.last() != LogFile.OPEN && next <= segment.last()) {
-                LOG.warn("{} is damaged at entry {}; the log from there on will come from a peer", segment.path(), next);
+                LOG.warn(
+                        "{} is damaged at entry {}; the log from there on will come from a peer", segment.path(), next);
             }
         }
         boolean continues = next > before + 1;

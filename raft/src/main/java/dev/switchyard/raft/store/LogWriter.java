@@ -1,8 +1,8 @@
 package dev.switchyard.raft.store;
 
-import java.nio.channels.ClosedChannelException;
 import dev.switchyard.raft.Disk;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;

@@ -1,6 +1,5 @@
 package dev.switchyard.raft.store;
 
-import java.util.function.IntFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Encoder;
@@ -14,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -85,7 +85,8 @@ public final class SegmentReader implements AutoCloseable {
                 return null;
             }
             goodBytes += prefix.size() + length + Integer.BYTES;
-            CodedInputStream aliasing = UnsafeByteOperations.unsafeWrap(entry, 0, length).newCodedInput();
+            CodedInputStream aliasing =
+                    UnsafeByteOperations.unsafeWrap(entry, 0, length).newCodedInput();
             aliasing.enableAliasing(true);
             return LogEntryProto.parseFrom(aliasing);
         } catch (EOFException | InvalidProtocolBufferException torn) {

@@ -1,6 +1,5 @@
 package dev.switchyard.raft.gate;
 
-import java.util.function.LongSupplier;
 import static dev.switchyard.raft.gate.Invariants.require;
 
 import dev.switchyard.raft.gate.Invariants.Name;
@@ -14,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Three {@link Voter}s on machines that fail, decided by a seed. The one limit on faults is the documented one: a replica
@@ -49,6 +49,7 @@ final class GateSimulation {
     private record Event(long at, long order, Runnable action) {}
 
     final Flaw flaw;
+    final SplittableRandom lots;
     final Invariants checker = new Invariants();
 
     private final SplittableRandom random;
@@ -65,6 +66,7 @@ final class GateSimulation {
     GateSimulation(long seed, Flaw flaw) {
         this.flaw = flaw;
         random = new SplittableRandom(seed);
+        lots = new SplittableRandom(~seed);
         clocksJump = random.nextBoolean();
         standEvery = 2 << random.nextInt(6);
     }
@@ -127,8 +129,9 @@ final class GateSimulation {
     private void recover() {
         seats.forEach(this::start);
         require(Name.THREE_LIVE_REPLICAS_RECOVER, commitsMore());
-        require(Name.THREE_LIVE_REPLICAS_RECOVER, runUntil(() -> seats.stream()
-                .allMatch(seat -> seat.process.gate.isCaughtUp())));
+        require(
+                Name.THREE_LIVE_REPLICAS_RECOVER,
+                runUntil(() -> seats.stream().allMatch(seat -> seat.process.gate.isCaughtUp())));
         for (int i = 0; i < 6 * LONGEST_DELAY; i++) {
             step();
         }

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class GateSimulationTest {
     private static final int SEEDS = Integer.getInteger("gateSeeds", 1_000);
 
-    /** A search ends at its first find. The rarest flaw shows in about one seed of a thousand. */
+    /** A search ends at its first find. The rarest flaw shows in one seed of some thousands. */
     private static final int MOST_SEEDS_FOR_A_FLAW = 10_000;
 
     static Optional<Name> brokenBy(long seed, Flaw flaw) {
@@ -27,9 +27,10 @@ class GateSimulationTest {
 
     @Test
     void gateKeepsEveryInvariant() {
-        LongStream.range(0, SEEDS).parallel().forEach(seed -> assertThat(brokenBy(seed, Flaw.NONE))
-                .as("seed " + seed)
-                .isEmpty());
+        LongStream.range(0, SEEDS)
+                .parallel()
+                .forEach(seed ->
+                        assertThat(brokenBy(seed, Flaw.NONE)).as("seed " + seed).isEmpty());
     }
 
     @ParameterizedTest
@@ -46,7 +47,8 @@ class GateSimulationTest {
         "KEEPS_NO_RECORD, A_RESTART_WITHIN_ONE_BOOT_GOES_ON"
     })
     void gateThatIsBrokenOnPurposeIsCaught(Flaw flaw, Name invariant) {
-        assertThat(LongStream.range(0, MOST_SEEDS_FOR_A_FLAW).anyMatch(seed -> brokenBy(seed, flaw).equals(Optional.of(invariant))))
+        assertThat(LongStream.range(0, MOST_SEEDS_FOR_A_FLAW)
+                        .anyMatch(seed -> brokenBy(seed, flaw).equals(Optional.of(invariant))))
                 .isTrue();
     }
 }

@@ -55,7 +55,7 @@ final class Voter {
         this.disk = disk;
         log = new ArrayList<>(disk.log);
         gate = new Gate(id, GateSimulation.MEMBERS);
-        promises = new Promises(id, memory, world.newClock());
+        promises = new Promises(id, memory, world.newClock(), world.lots);
         promises.checkDisk(entry -> has(Flaw.TRUSTS_ANY_DISK) || holds(entry), last());
         if (has(Flaw.STARTS_OPEN)) {
             gate.openForNewcomer();
@@ -165,8 +165,9 @@ final class Voter {
             return new Vote(gate.floorTerm(), false);
         }
         meet(term);
-        boolean granted =
-                term == disk.term && (disk.vote == null || disk.vote.equals(candidate)) && theirs.compareTo(last()) >= 0;
+        boolean granted = term == disk.term
+                && (disk.vote == null || disk.vote.equals(candidate))
+                && theirs.compareTo(last()) >= 0;
         disk.vote = granted ? candidate : disk.vote;
         noteVote(disk.term);
         return new Vote(disk.term, granted);

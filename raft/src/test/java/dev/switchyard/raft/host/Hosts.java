@@ -134,7 +134,11 @@ final class Hosts implements AutoCloseable {
 
     private String addressOf(String from, String to) {
         Node node = running.get(to);
-        return node == null || isolated.contains(from) || isolated.contains(to) || deaf.contains(to) || mute.contains(from)
+        return node == null
+                        || isolated.contains(from)
+                        || isolated.contains(to)
+                        || deaf.contains(to)
+                        || mute.contains(from)
                 ? null
                 : node.address();
     }

@@ -110,9 +110,7 @@ class StallTest {
                 await(
                         "it has synced the backlog",
                         () -> behind.division().getRaftLog().getFlushIndex() >= last);
-                assertThat(cachedEntries(behind))
-                        .as("2 MiB of entries")
-                        .isLessThanOrEqualTo(10);
+                assertThat(cachedEntries(behind)).as("2 MiB of entries").isLessThanOrEqualTo(10);
             }
             hosts.assertAllHeldBy(ABC);
             ABC.forEach(each -> await(each + " caches nothing", () -> cachedEntries(engine(hosts, each)) == 0));

@@ -38,7 +38,8 @@ class LogWriterTest {
         model.add(LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(model.size())
-                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(payload)))
+                .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(payload)))
                 .build());
         return writer.append(model.get(model.size() - 1));
     }
