@@ -33,7 +33,6 @@ public final class LogWriter implements AutoCloseable {
         segments = new SegmentWriter(folder.path(), segmentBytes);
         thread = new Thread(this::run, name);
         thread.setDaemon(true);
-        thread.setPriority(Thread.NORM_PRIORITY);
         thread.start();
     }
 
