@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * time, and halves a range whose rows do not fit, so its memory does not grow with the number of tenants.
  */
 final class PeriodExport implements Export {
-    private static final int RANGES_AT_ONCE = 8;
+    private static final int RANGES_AT_ONCE = 4;
     private static final int FIRST_WIDTH = 256;
+    private static final int WINDOWS_A_REQUEST = 256;
     /** Leaves room for the replies, for tables that double, and for sorting. */
     private static final long BYTES_A_RANGE = Runtime.getRuntime().maxMemory() / (8 * RANGES_AT_ONCE);
 
@@ -88,23 +89,35 @@ final class PeriodExport implements Export {
     /** Null if the rows do not fit, and can be divided. */
     private @Nullable RowTable merge(String query, boolean divisible) {
         RowTable table = new RowTable();
-        try {
-            for (Span span : spans) {
-                for (long index = 0; index < span.windows(); index++) {
-                    table.addAll(
-                            Bytes.of(api.getBytes(ClusterApi.path(span.window(index)) + "/adjusted-rows?" + query)));
-                    if (divisible && table.memoryBytes() > BYTES_A_RANGE) {
-                        return null;
-                    }
+        for (Span span : spans) {
+            for (Span part : span.parts(WINDOWS_A_REQUEST)) {
+                if (!add(part, query, divisible, table)) {
+                    return null;
                 }
             }
-        } catch (ApiException e) {
-            if (divisible && e.status() == TOO_LARGE) {
-                return null;
-            }
-            throw e;
         }
         return table;
+    }
+
+    /** Returns whether the rows fit. One bucket or tenant with too many adjustments is read in shorter spans. */
+    private boolean add(Span part, String query, boolean divisible, RowTable table) {
+        String path = ClusterApi.path(part.window(0)) + "/adjusted-rows?windows=" + part.windows() + "&" + query
+                + (divisible ? "&most_bytes=" + BYTES_A_RANGE / 2 : "");
+        try {
+            table.addAll(Bytes.of(api.getBytes(path)));
+            return !divisible || table.memoryBytes() <= BYTES_A_RANGE;
+        } catch (ApiException e) {
+            if (e.status() != TOO_LARGE || (!divisible && part.windows() == 1)) {
+                throw e;
+            }
+        }
+        if (divisible) {
+            return false;
+        }
+        for (Span half : part.parts((int) (part.windows() + 1) / 2)) {
+            add(half, query, false, table);
+        }
+        return true;
     }
 
     private void write(Writer out, RowTable merged) {

@@ -116,6 +116,16 @@ public record AdjustmentBlock(
         return position + size - 1;
     }
 
+    /** If not, it may as well be added after its window has been merged with others. */
+    public boolean replacesAny() {
+        for (RowReader row = new RowReader(rows); row.next(); ) {
+            if (row.state().replaces()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether it gives the same result before a backfill as after it. */
     boolean onlyAdds() {
         for (RowReader row = new RowReader(rows); row.next(); ) {

@@ -62,6 +62,11 @@ public final class LedgerLeader {
         }
     }
 
+    /** Whether some request has yet to be answered. */
+    public boolean isBusy() {
+        return !waiting.isEmpty() || !inFlight.isEmpty();
+    }
+
     /** The next entry carries it. */
     void followRoot(List<Cursors.Cursor> everywhere) {
         root = everywhere;

@@ -86,12 +86,14 @@ public final class RowSorter implements AutoCloseable {
         });
     }
 
-    /** After the last row: sorted pages, in order of group. */
+    /** After the last row: sorted pages, in order of group. It may be called again. */
     public Source<Page> pages() {
         if (runs.isEmpty()) {
             return sortBuffer();
         }
-        spill();
+        if (!buffered.isEmpty()) {
+            spill();
+        }
         return PageMerge.of(runs.stream().map(FileRun::everyPage).toList());
     }
 

@@ -72,6 +72,7 @@ final class LedgerMachine implements ReplicatedMachine {
     private @Nullable Open open;
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
+    private boolean looking;
 
     LedgerMachine(GroupId group, Path folder, Replica replica, Shared node) {
         this.group = group;
@@ -80,7 +81,6 @@ final class LedgerMachine implements ReplicatedMachine {
         this.node = node;
         settings = node.charter.settings();
         snapshots = new SnapshotSchedule(settings, Math::random);
-        loop.every(LOOK_MS, this::poll);
         loop.every(REVIEW_EVERY_MS, this::review);
     }
 
@@ -220,6 +220,7 @@ final class LedgerMachine implements ReplicatedMachine {
                         new Parked(question, parked.size() < MAX_PARKED ? nowMs + question.waitMs() : nowMs, reply);
                 if (!answer(waiting, reads)) {
                     parked.add(waiting);
+                    lookSoonIfBusy();
                 }
             }
 
@@ -234,6 +235,7 @@ final class LedgerMachine implements ReplicatedMachine {
         } else {
             current.offer(question.offer(), nowMs, outcome);
             current.poll(node.link.timeline(), nowMs);
+            lookSoonIfBusy();
         }
     }
 
@@ -304,6 +306,19 @@ final class LedgerMachine implements ReplicatedMachine {
         if (reporter != null) {
             reporter.poll(Loop.nowMs());
         }
+        lookSoonIfBusy();
+    }
+
+    /** An idle replica sleeps until the next tick or request. */
+    private void lookSoonIfBusy() {
+        LedgerLeader current = leader;
+        if (!looking && current != null && (current.isBusy() || !parked.isEmpty() || reporter != null)) {
+            looking = true;
+            loop.after(LOOK_MS, () -> {
+                looking = false;
+                poll();
+            });
+        }
     }
 
     private void review() {
@@ -316,6 +331,7 @@ final class LedgerMachine implements ReplicatedMachine {
         LedgerLeader current = leader;
         if (current != null) {
             current.retain(node.link.retention());
+            poll();
         }
     }
 

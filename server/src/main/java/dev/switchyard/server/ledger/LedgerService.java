@@ -102,7 +102,9 @@ public final class LedgerService {
         return Question.inTwoParts(
                         reads -> {
                             List<Supplier<WindowScan>> rows = reads.shardRowsLater(query.windows(), query.rows());
-                            return () -> pages.page(WindowItems.of(List.of(), rows), query.manyPages());
+                            return () -> pages.page(
+                                    WindowItems.of(List.of(), query.summed() ? WindowSums.inLast(rows) : rows),
+                                    query.manyPages());
                         },
                         threads -> threads.of(query.manyPages()))
                 .settledIf(reads -> true);
@@ -139,7 +141,9 @@ public final class LedgerService {
                             List<Supplier<WindowScan>> rows = windows.stream()
                                     .map(window -> reads.windowLater(window, wanted, query.count() == 1))
                                     .toList();
-                            return () -> pages.page(WindowItems.of(owners, rows), query.manyPages());
+                            return () -> pages.page(
+                                    WindowItems.of(owners, query.summed() ? WindowSums.inLast(rows) : rows),
+                                    query.manyPages());
                         },
                         wanted.equals(Selection.NONE) ? null : threads -> threads.of(query.manyPages()))
                 .after(null)

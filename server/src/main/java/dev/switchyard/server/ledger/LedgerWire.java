@@ -44,9 +44,9 @@ final class LedgerWire {
     static final int ADJUSTMENT_CUT = 83;
     static final int ADJUSTMENT_FRAMES = 84;
 
-    record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages) {}
+    record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages, boolean summed) {}
 
-    record RowsQuery(List<AsOf> windows, Selection rows, boolean manyPages) {}
+    record RowsQuery(List<AsOf> windows, Selection rows, boolean manyPages, boolean summed) {}
 
     record ChangesQuery(long afterPosition, int limit, long waitMs) {}
 

@@ -22,6 +22,11 @@ public interface RowSink {
     /** Past this, the read fails with {@link TooLarge}. */
     long limitBytes();
 
+    /** Whether it wants only the sum of the windows. Rows then come under the number of any of them. */
+    default boolean addsWindowsUp() {
+        return false;
+    }
+
     default boolean takesManyPages() {
         return limitBytes() > PAGE_BYTES;
     }

@@ -46,10 +46,11 @@ final class WindowFetch {
         }
         WindowsQuery query = new WindowsQuery(
                 new Window(first.sizeS(), first.startS() + done.size() * first.sizeS()),
-                Math.min(WINDOWS_AT_ONCE, count - done.size()),
+                Math.min(sink.addsWindowsUp() ? WindowSums.MOST_WINDOWS : WINDOWS_AT_ONCE, count - done.size()),
                 rows,
                 waitMs,
-                sink.takesManyPages());
+                sink.takesManyPages(),
+                sink.addsWindowsUp() && count > 1);
         return ask(query, Loop.nowMs() + waitMs + LedgerCalls.PATIENCE.toMillis())
                 .thenCompose(reads -> {
                     done.addAll(reads);
@@ -76,7 +77,7 @@ final class WindowFetch {
                 .mapToObj(
                         i -> AsOf.of(Objects.requireNonNull(reads.get(i).rows().header())))
                 .toList();
-        RowsQuery parts = new RowsQuery(wanted, rows, sink.takesManyPages());
+        RowsQuery parts = new RowsQuery(wanted, rows, sink.takesManyPages(), query.summed());
         return calls.callEach(shards, LedgerWire.SHARD_ROWS, out -> out.putJson(parts), page -> page)
                 .thenCompose(pages -> pages.stream().anyMatch(WindowFetch::isEmpty)
                         ? askAgain(query, untilMs)

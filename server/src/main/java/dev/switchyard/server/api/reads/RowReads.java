@@ -56,6 +56,11 @@ public final class RowReads implements AutoCloseable {
         /** The reply's body in parts, none of them empty. It may throw a {@link Problem} instead. */
         Source<Bytes> render(List<WindowRead> windows, RowSorter sorted);
 
+        /** See {@link RowSink#addsWindowsUp}. It holds for each run by itself. */
+        default boolean addsWindowsUp() {
+            return false;
+        }
+
         default String contentType() {
             return Response.JSON;
         }
@@ -173,6 +178,11 @@ public final class RowReads implements AutoCloseable {
     }
 
     private record Sink(Query query, int firstWindow, RowSorter sorter, long limitBytes) implements RowSink {
+        @Override
+        public boolean addsWindowsUp() {
+            return query.addsWindowsUp();
+        }
+
         @Override
         public void add(int window, Bytes block) {
             query.sort(firstWindow + window, block, sorter);

@@ -1,0 +1,103 @@
+package dev.switchyard.server.api.reads;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.spill.Page;
+import dev.switchyard.core.spill.RowSorter;
+import dev.switchyard.core.spill.Source;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.WindowRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The sum of some sealed windows and their adjustments, as stored rows. A restated maximum replaces that of its own window
+ * and no other, so such a window is a run by itself. The ledger adds up those between.
+ *
+ * @param mostBytes what its reader has room for
+ * @param replacing the adjustments of those windows
+ * @param adding all the others
+ */
+record AdjustedSumQuery(
+        WindowRun span,
+        Selection rows,
+        long mostBytes,
+        Map<Window, AdjustedRows> replacing,
+        List<AdjustmentBlock> adding)
+        implements RowReads.Query {
+
+    static AdjustedSumQuery of(WindowRun span, Selection rows, long mostBytes, List<AdjustmentBlock> adjustments) {
+        Set<Window> apart = adjustments.stream()
+                .filter(AdjustmentBlock::replacesAny)
+                .map(AdjustmentBlock::window)
+                .collect(Collectors.toSet());
+        return new AdjustedSumQuery(
+                span,
+                rows,
+                mostBytes,
+                AdjustedRows.byWindow(adjustments.stream()
+                        .filter(block -> apart.contains(block.window()))
+                        .toList()),
+                adjustments.stream()
+                        .filter(block -> !apart.contains(block.window()))
+                        .toList());
+    }
+
+    @Override
+    public List<WindowRun> runs() {
+        List<WindowRun> runs = new ArrayList<>();
+        long fromS = span.fromS();
+        for (Window window : new TreeSet<>(replacing.keySet())) {
+            runs.add(new WindowRun(span.sizeS(), fromS, window.startS()));
+            runs.add(WindowRun.of(window));
+            fromS = window.endS();
+        }
+        runs.add(new WindowRun(span.sizeS(), fromS, span.toS()));
+        return runs.stream().filter(run -> run.count() > 0).toList();
+    }
+
+    @Override
+    public boolean addsWindowsUp() {
+        return true;
+    }
+
+    @Override
+    public String contentType() {
+        return "application/octet-stream";
+    }
+
+    @Override
+    public void sort(int window, Bytes block, RowSorter sorter) {
+        AdjustedRows changes = replacing.get(span.window(window));
+        sorter.add(0, changes == null ? block : changes.unchanged(block));
+    }
+
+    @Override
+    public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
+        for (WindowRead window : windows) {
+            WindowHeader header = WindowReply.headerOf(window.rows(), false);
+            if (header == null || !header.sealed()) {
+                throw new Problem(409, "the window " + window.rows().window() + " is not sealed");
+            }
+        }
+        replacing.values().forEach(changes -> sorted.add(0, changes.changed()));
+        adding.forEach(block -> sorted.add(0, block.rows()));
+        long bytes = 0;
+        Source<Page> measured = sorted.pages();
+        for (Page page = measured.next(); page != null; page = measured.next()) {
+            bytes += page.rows().length();
+            if (bytes > mostBytes) {
+                throw new Problem(413, "these rows are over 'most_bytes': ask for fewer buckets");
+            }
+        }
+        return sorted.pages().map(Page::rows);
+    }
+}
