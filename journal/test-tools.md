@@ -26,6 +26,7 @@ The last column names the check in `switchyard chaos`, then the checker in the s
 | --- | --- |
 | `accepted` and `duplicate` mean that 2 of 3 replicas have the event on disk. A refused attempt adds nothing. | `VERDICTS`, `EventsCountOnce` |
 | Every accepted event counts exactly once, through any ramp, rollback or crash. | `EXACTLY_ONCE`, `FinalIsExact` |
+| So it does in `max`, `min`, `latest` and `distinct` meters, by dimension. Over a span, a distinct value counts once. | `METERS`, `FinalIsExact` |
 | A window is final only once every owner has committed. It then counts exactly the events logged before `as_of`. | `FINAL_IN_TIME`, `EXACTLY_ONCE`, `FinalIsExact` |
 | A late event amends a window only within `lateness`, and raises its version. One version means the same numbers on every node. | `VERDICTS`, `ONE_VERSION`, `VersionsOnlyRise` |
 | No later read, through any node, gives a lower version, `pending` after final, or unsealed after sealed. | `NO_BACKWARD_READ`, `VersionsOnlyRise` |
@@ -119,6 +120,10 @@ It sends events over HTTP and the Java client: resent, late, early, backfilled, 
 reads windows, owners, usage, the feed and status through every node. An operator deploys, ramps, rolls back, retires, and breaks
 and patches jobs. Each version multiplies values by its own number, so a total from the wrong one shows.
 Guarded candidates are wrong only on rare or late events.
+
+A tenth as many events again are gauges, with a level, a region and a user that are each missing now and then. The stock job meters them by
+definitions, and the operator's jar through the job API, with every aggregate. A guarded candidate gets their counts and sums right and the
+rest wrong. Gauges are not backfilled, and are not sent with `--commands none`.
 
 All of that goes into a record, which is then checked. The checker works from the record alone, and shares no
 aggregation code with the nodes. The command exits 1 if a promise is broken, and keeps the record and the nodes' logs.

@@ -11,7 +11,6 @@ import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Verdict;
 import java.math.BigDecimal;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,12 +20,10 @@ import java.util.TreeMap;
 final class AdjustmentCheck {
     private final Run run;
     private final Findings findings;
-    private final Map<String, BigDecimal> scales = new HashMap<>();
 
     AdjustmentCheck(Run run, Findings findings) {
         this.run = run;
         this.findings = findings;
-        run.all(Entry.Scale.class).forEach(scale -> scales.putIfAbsent(scale.version(), scale.factor()));
     }
 
     /** Returns how many backfilled events were billed. */
@@ -88,7 +85,7 @@ final class AdjustmentCheck {
 
     private boolean bills(Adjustment adjustment, Event event) {
         long sizeS = sizeS(adjustment);
-        BigDecimal sum = event.value().multiply(scales.getOrDefault(adjustment.version(), BigDecimal.ZERO));
+        BigDecimal sum = event.value().multiply(run.scaleOf(adjustment.version()));
         return adjustment.tenant().equals(event.identity().tenant())
                 && adjustment.start().getEpochSecond() == event.time().getEpochSecond() / sizeS * sizeS
                 && adjustment.count() == 1

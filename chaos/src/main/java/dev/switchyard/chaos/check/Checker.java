@@ -22,6 +22,7 @@ public final class Checker {
         Findings findings = new Findings();
         List<Fate> fates = VerdictCheck.fates(run, findings);
         new TotalsCheck(run, fates, findings).check();
+        long meterRows = new MeterCheck(run, fates, findings).check();
         new ReadCheck(run, findings).check();
         NavigableMap<Long, OwnersRead> owners = new OwnerCheck(run, findings).check();
         new CommandCheck(run, owners, findings).check();
@@ -37,6 +38,7 @@ public final class Checker {
                 fates.stream().filter(fate -> !fate.certain()).count(),
                 backfilled,
                 run.reads.stream().filter(Read::isFinal).count(),
+                meterRows,
                 run.all(OwnersRead.class).size(),
                 run.all(Entry.Order.class).stream()
                         .filter(order -> order.result() == Entry.Result.DONE)

@@ -6,6 +6,8 @@ public enum Promise {
     VERDICTS,
     /** A final window counts exactly the accepted events logged before its {@code as_of}, as their owners compute them. */
     EXACTLY_ONCE,
+    /** So does each row of a defined meter, whatever its aggregate and dimensions. Over a span, a distinct value counts once. */
+    METERS,
     /** No window is final or sealed before its time, and a pending reply holds no numbers. */
     FINAL_IN_TIME,
     /** One window version always means the same numbers. */

@@ -26,13 +26,14 @@ public record Report(
             long undecided,
             long backfilled,
             long finalReads,
+            long meterRows,
             long ownerReads,
             long commandsDone,
             long epochs) {}
 
     public String describe() {
         return """
-                Checked %,d events (%,d whose ack was lost), %,d backfilled ones, %,d final reads, %,d reads of owners and %,d commands in %,d epochs.
+                Checked %,d events (%,d whose ack was lost), %,d backfilled ones, %,d final reads, %,d rows of defined meters, %,d reads of owners and %,d commands in %,d epochs.
                 The longest wait for an ack was %,d ms, and the latest window was %,d ms late.
                 %s
                 %s""".formatted(
@@ -40,6 +41,7 @@ public record Report(
                         checked.lostAcks,
                         checked.backfilled,
                         checked.finalReads,
+                        checked.meterRows,
                         checked.ownerReads,
                         checked.commandsDone,
                         checked.epochs,

@@ -6,10 +6,15 @@ import dev.switchyard.client.api.Usage;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** A record, sorted by kind for the checks. */
 final class Run {
@@ -29,6 +34,8 @@ final class Run {
     final boolean mayRecompute;
 
     private final List<Entry> entries;
+    private final Map<String, BigDecimal> scales = new HashMap<>();
+    private final Set<String> subtle = new HashSet<>();
 
     Run(List<Entry> entries) {
         this.entries = entries;
@@ -38,9 +45,9 @@ final class Run {
                 || all(Entry.Order.class).stream()
                         .anyMatch(order -> order.command() instanceof Command.Patch patch && patch.recompute());
         reads = new ArrayList<>(all(Read.class));
-        for (Entry.UsageRead usage : all(Entry.UsageRead.class)) {
-            usage.reply().windows().forEach(part -> reads.add(read(usage, part)));
-        }
+        all(Entry.UsageRead.class).forEach(usage -> reads.addAll(partsOf(usage)));
+        all(Entry.Scale.class).forEach(scale -> scales.putIfAbsent(scale.version(), scale.factor()));
+        all(Entry.Scale.class).stream().filter(Entry.Scale::subtle).forEach(scale -> subtle.add(scale.version()));
         asOf = new Watermark(reads, read -> read.span().endUs(), Read::asOfS);
     }
 
@@ -50,6 +57,21 @@ final class Run {
 
     List<String> tenantsOf(Read read) {
         return read.tenant() == null ? start.tenants() : List.of(read.tenant());
+    }
+
+    /** Zero for a version that nobody deployed. */
+    BigDecimal scaleOf(String version) {
+        return scales.getOrDefault(version, BigDecimal.ZERO);
+    }
+
+    /** Whether the version gets some of these events wrong, until the guard has repaired it. */
+    boolean mayBeWrong(String version, List<Fate> fates) {
+        return subtle.contains(version)
+                && fates.stream().anyMatch(fate -> fate.event().identity().id().startsWith(Entry.Identity.MARKED));
+    }
+
+    static List<Read> partsOf(Entry.UsageRead usage) {
+        return usage.reply().windows().stream().map(part -> read(usage, part)).toList();
     }
 
     static String describe(Read read) {

@@ -4,6 +4,7 @@ import static dev.switchyard.chaos.check.Promise.EXACTLY_ONCE;
 
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.Entry.Read;
+import dev.switchyard.chaos.history.Gauge;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.Usage;
 import dev.switchyard.protocol.Window;
@@ -11,14 +12,12 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Checks each final read against the events that its senders were told about. */
+/** Checks each final read against the events that its senders were told about. {@link MeterCheck} does so for gauges. */
 final class TotalsCheck {
     /** With more events in doubt in one row, its sum is checked against the least and the most that they can add. */
     private static final int MAX_SEARCHED = 14;
@@ -27,17 +26,16 @@ final class TotalsCheck {
 
     private final Run run;
     private final Findings findings;
-    private final Map<String, BigDecimal> scales = new HashMap<>();
-    private final Set<String> subtle = new HashSet<>();
     private final Map<Key, Map<String, List<Fate>>> byMeter = new HashMap<>();
 
     TotalsCheck(Run run, List<Fate> fates, Findings findings) {
         this.run = run;
         this.findings = findings;
-        run.all(Entry.Scale.class).forEach(scale -> scales.putIfAbsent(scale.version(), scale.factor()));
-        run.all(Entry.Scale.class).stream().filter(Entry.Scale::subtle).forEach(scale -> subtle.add(scale.version()));
         for (Fate fate : fates) {
             Entry.Identity identity = fate.event().identity();
+            if (identity.meter().equals(Gauge.TYPE)) {
+                continue;
+            }
             long timeS = fate.event().time().getEpochSecond();
             for (long sizeS : run.settings.windowsS()) {
                 byMeter.computeIfAbsent(
@@ -57,6 +55,9 @@ final class TotalsCheck {
     private void checkRead(Read read) {
         Map<List<String>, Row> rows = new HashMap<>();
         for (Row row : read.rows()) {
+            if (row.meter().startsWith(Gauge.METER_PREFIX)) {
+                continue;
+            }
             findings.require(
                     rows.put(List.of(row.tenant(), row.meter()), row) == null,
                     EXACTLY_ONCE,
@@ -73,10 +74,8 @@ final class TotalsCheck {
     }
 
     private void checkRow(Read read, @Nullable Row row, List<Fate> fates) {
-        BigDecimal scale = row == null ? BigDecimal.ONE : scales.getOrDefault(row.owner(), BigDecimal.ZERO);
-        boolean atRisk = row != null
-                && subtle.contains(row.owner())
-                && fates.stream().anyMatch(fate -> fate.event().identity().id().startsWith(Entry.Identity.MARKED));
+        BigDecimal scale = row == null ? BigDecimal.ONE : run.scaleOf(row.owner());
+        boolean atRisk = row != null && run.mayBeWrong(row.owner(), fates);
         long count = 0;
         BigDecimal sum = BigDecimal.ZERO;
         List<BigDecimal> doubtful = new ArrayList<>();

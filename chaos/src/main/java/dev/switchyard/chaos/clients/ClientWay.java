@@ -4,6 +4,7 @@ import dev.switchyard.chaos.history.Entry.Attempt;
 import dev.switchyard.chaos.history.Entry.Event;
 import dev.switchyard.chaos.history.Entry.Identity;
 import dev.switchyard.chaos.history.Entry.Send;
+import dev.switchyard.chaos.history.Gauge;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.SendResult;
 import dev.switchyard.client.SwitchyardClient;
@@ -24,6 +25,9 @@ record ClientWay(SwitchyardClient client, History history) implements Sender.Way
             Identity id = event.identity();
             UsageEvent usage =
                     UsageEvent.of(id.tenant(), id.meter(), id.source(), id.id(), event.time(), event.value());
+            if (id.meter().equals(Gauge.TYPE)) {
+                usage = usage.withData(Gauge.dataOf(event));
+            }
             attempts.add(client.send(usage).thenApply(result -> attempt(event, result)));
         }
         return CompletableFuture.allOf(attempts.toArray(CompletableFuture<?>[]::new))

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 /** Senders, readers on every node and an operator, all at work on one cluster and writing to one record. */
 public final class Clients implements AutoCloseable {
     private static final int TENANTS = 48;
+    private static final int GAUGE_TENANTS = 12;
     private static final long PROBE_PERIOD_MS = 80;
     private static final long FEED_PERIOD_MS = 300;
     private static final int WINDOWS_A_CALL = 500;
@@ -86,6 +87,8 @@ public final class Clients implements AutoCloseable {
         backfiller = new Backfiller(
                 new HttpWay(endpoints, "/v1/events?backfill=true", history), run, history, random.split());
         startBackfilling();
+        startGauges(new ClientWay(client, history), random.split(), batch);
+        startGauges(new HttpWay(endpoints, "/v1/events", history), random.split(), batch);
         repeat(Math.min(run.settings().smallestS(), 10) * 500, () -> operate(commands));
     }
 
@@ -100,10 +103,21 @@ public final class Clients implements AutoCloseable {
     }
 
     private void startSender(Sender.Way way, SplittableRandom random, int batch) {
-        Sender sender = new Sender(
-                way, new Events(random, run.settings(), run.tenants(), "s" + senders.size(), remembersLong), history);
+        Sender sender = new Sender(way, events(random, run.tenants()), history);
         senders.add(sender);
         repeat(Sender.PERIOD_MS, () -> sender.sendBatch(finishing ? 0 : batch));
+    }
+
+    /** A tenth as many events, for few tenants, so that each row merges many. */
+    private void startGauges(Sender.Way way, SplittableRandom random, int batch) {
+        Sender sender = new Sender(
+                way, events(random, run.tenants().subList(0, GAUGE_TENANTS)).onlyGauges(), history);
+        senders.add(sender);
+        repeat(Sender.PERIOD_MS, () -> sender.sendBatch(finishing || !operator.definedMeters() ? 0 : 1 + batch / 10));
+    }
+
+    private Events events(SplittableRandom random, List<String> tenants) {
+        return new Events(random, run.settings(), tenants, "s" + senders.size(), remembersLong);
     }
 
     private void startBackfilling() {

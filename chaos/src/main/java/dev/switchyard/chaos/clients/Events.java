@@ -2,10 +2,12 @@ package dev.switchyard.chaos.clients;
 
 import dev.switchyard.chaos.history.Entry.Event;
 import dev.switchyard.chaos.history.Entry.Identity;
+import dev.switchyard.chaos.history.Gauge;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -23,6 +25,7 @@ final class Events {
     private final List<String> tenants;
     private final String source;
     private final boolean remembersLong;
+    private List<String> meters = METERS;
     private long count;
 
     /** @param remembersLong whether the cluster is set to know an identity with a new time for far longer than lateness */
@@ -34,9 +37,14 @@ final class Events {
         this.source = source;
     }
 
+    Events onlyGauges() {
+        meters = Collections.nCopies(METERS.size(), Gauge.TYPE);
+        return this;
+    }
+
     Event next(long nowUs) {
         String tenant = tenants.get(random.nextInt(tenants.size()));
-        String meter = METERS.get(random.nextInt(50) == 0 ? 2 : random.nextInt(2));
+        String meter = meters.get(random.nextInt(50) == 0 ? 2 : random.nextInt(2));
         count++;
         String id = count % 2 == 0 ? "e" + count : new UUID(random.nextLong(), count).toString();
         Instant time = Instant.EPOCH.plusNanos(timeNs(nowUs * 1000));

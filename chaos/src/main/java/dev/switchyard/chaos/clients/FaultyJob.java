@@ -1,7 +1,9 @@
 package dev.switchyard.chaos.clients;
 
+import dev.switchyard.chaos.history.Gauge;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -11,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
- * Computes what the stock job does, unless the setting {@code fail} names a way to fail on one meter,
+ * Computes what the stock job does with the definitions of {@link Gauge}, unless the setting {@code fail} names a way to fail on one meter,
  * or {@code tenfold} the start of the ids whose events it bills ten times over.
  */
 public final class FaultyJob implements Job {
@@ -41,6 +43,10 @@ public final class FaultyJob implements Job {
     public void process(Event event, Meters meters) {
         // It adds first, so that half of a failed event's work is there to be counted twice.
         boolean wrong = !tenfold.isEmpty() && event.id().startsWith(tenfold);
+        if (event.meter().equals(Gauge.TYPE)) {
+            addGauge(event, meters, wrong);
+            return;
+        }
         meters.add(event.value().multiply(wrong ? scale.movePointRight(1) : scale));
         if (!fail.isEmpty() && event.meter().equals(POISON_METER)) {
             switch (fail) {
@@ -59,6 +65,20 @@ public final class FaultyJob implements Job {
                 default -> throw new IllegalStateException("a poisoned event");
             }
         }
+    }
+
+    /** What it gets wrong leaves every count and sum right, so a guard must compare the other aggregates. */
+    private void addGauge(Event event, Meters meters, boolean wrong) {
+        Object region = event.data().get("region");
+        BigDecimal amount = event.data().get("level") instanceof BigDecimal level ? level.multiply(scale) : null;
+        BigDecimal extreme = wrong && amount != null ? amount.movePointRight(1) : amount;
+        meters.add(Meter.sum(Gauge.METER_PREFIX + "sum").by("region", region), amount);
+        meters.add(Meter.max(Gauge.METER_PREFIX + "max").by("region", region), extreme);
+        meters.add(Meter.min(Gauge.METER_PREFIX + "min"), extreme);
+        meters.add(Meter.latest(Gauge.METER_PREFIX + "latest"), extreme);
+        meters.addDistinct(
+                Meter.distinct(Gauge.METER_PREFIX + "distinct").by("region", region),
+                wrong ? event.id() : event.data().get("user"));
     }
 
     private static void hang() {

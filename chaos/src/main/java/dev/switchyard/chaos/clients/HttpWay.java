@@ -5,6 +5,7 @@ import dev.switchyard.chaos.history.Entry.Attempt;
 import dev.switchyard.chaos.history.Entry.Event;
 import dev.switchyard.chaos.history.Entry.Send;
 import dev.switchyard.chaos.history.Entry.Surprise;
+import dev.switchyard.chaos.history.Gauge;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.protocol.Bytes;
@@ -17,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -80,6 +82,8 @@ final class HttpWay implements Sender.Way {
     }
 
     private static Map<String, Object> cloudEvent(Event event) {
+        Map<String, Object> data = new HashMap<>(Gauge.dataOf(event));
+        data.put("value", event.value());
         return Map.of(
                 "specversion", "1.0",
                 "id", event.identity().id(),
@@ -87,7 +91,7 @@ final class HttpWay implements Sender.Way {
                 "subject", event.identity().tenant(),
                 "type", event.identity().meter(),
                 "time", event.time().toString(),
-                "data", Map.of("value", event.value()));
+                "data", data);
     }
 
     private static List<Attempt> attempts(List<Event> events, JsonNode reply) {

@@ -3,6 +3,7 @@ package dev.switchyard.chaos.clients;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.Entry.Result;
+import dev.switchyard.chaos.history.Gauge;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
@@ -35,6 +36,7 @@ final class Operator {
     private static final List<Double> STEPS = List.of(5.0, 25.0, 50.0, 100.0);
 
     private static final String SUBTLE = "subtle-";
+    private static final String METERS = "meters";
 
     private final List<ClusterApi> nodes;
     private final History history;
@@ -42,6 +44,7 @@ final class Operator {
     private final boolean breakJobs;
     private final Set<String> broken = new TreeSet<>();
     private int node;
+    private volatile boolean definedMeters;
     private int subtleTried;
     private volatile long nextEpochS;
 
@@ -57,10 +60,18 @@ final class Operator {
         return nextEpochS;
     }
 
+    /** Whether every version now has the definitions of {@link Gauge}. Those that it deploys have them from the start. */
+    boolean definedMeters() {
+        return definedMeters;
+    }
+
     synchronized void act() {
         try {
             node = random.nextInt(nodes.size());
             Status status = api().withTimeout(STATUS_TIMEOUT).get("/v1/status", Status.class);
+            if (!definedMeters && !defineMeters(status)) {
+                return;
+            }
             noteBrokenCopies(status);
             if (!broken.isEmpty() && (random.nextInt(4) > 0 || !mendJobs())) {
                 return;
@@ -80,6 +91,13 @@ final class Operator {
         } catch (ApiException e) {
             // No status or no upload from that node. The next turn asks another.
         }
+    }
+
+    private boolean defineMeters(Status status) {
+        definedMeters = status.versions().stream()
+                .filter(version -> version.state() != Status.VersionState.RETIRED)
+                .allMatch(version -> order(patch(version.name(), METERS, Gauge.DEFINITIONS)) == Result.DONE);
+        return definedMeters;
     }
 
     /** Takes a subtle version one step through its life, which no other command touches. Returns whether it took the turn. */
@@ -220,7 +238,7 @@ final class Operator {
         String scale = String.valueOf(number);
         history.add(new Entry.Scale(version, new BigDecimal(scale)));
         if (number % 3 == 0) {
-            order(new Command.Deploy(version, null, Map.of("scale", scale)));
+            order(new Command.Deploy(version, null, Map.of("scale", scale, METERS, Gauge.DEFINITIONS)));
             return;
         }
         order(new Command.Deploy(version, uploadJar(), Map.of("scale", scale, FaultyJob.MARK, "yes")));
