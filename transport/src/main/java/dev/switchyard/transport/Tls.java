@@ -66,7 +66,8 @@ public record Tls(Path folder) {
 
     private static SslContext build(SslContextBuilder builder) {
         try {
-            return builder.protocols("TLSv1.3", "TLSv1.2").build();
+            // Netty passes the key through a store in memory. The default kind would hash a password 10,000 times.
+            return builder.keyStoreType("JKS").protocols("TLSv1.3", "TLSv1.2").build();
         } catch (SSLException e) {
             throw new UncheckedIOException(e);
         }
