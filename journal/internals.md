@@ -311,7 +311,6 @@ holds the settings and epochs, the last the number of windows, and each between 
 
 ## JVM options
 
-Where `nproc` is 1 or 2, `switchyard node` adds `lib/small-node-jvm.options`, which sets heap regions of 8 MiB and keeps the optimizing compiler for hot code. That
-shortens a restart by about a fifth, and costs about a tenth more CPU once the node is warm.
+[The compilers' options](compilers.md) have an entry of their own.
 Each worker has a further 1 GiB, which `-Dswitchyard.workerHeap=2g` changes. For more logging, add
 `-Dorg.slf4j.simpleLogger.log.org.apache.ratis=info`.
