@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
@@ -24,6 +25,8 @@ public final class Disk {
     /** Records are the same in both. Format 2 keeps release 0.1.0 away from a log that may be partly archived. */
     private static final int FORMAT = 2;
 
+    private static final long MAX_RESERVE_BYTES = 2L << 30;
+
     private Disk() {}
 
     /** Work that may use the disk. */
@@ -36,6 +39,16 @@ public final class Disk {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    /** The free space below which a node refuses events, which keeps room for ticks, commits and commands. */
+    public static long reserveBytes(File folder) {
+        return Math.min(MAX_RESERVE_BYTES, folder.getTotalSpace() / 10);
+    }
+
+    /** The free space below which it keeps nothing that it can do without. */
+    public static long roomyBytes(File folder) {
+        return 2 * reserveBytes(folder);
     }
 
     public static void createFolder(Path folder) throws IOException {

@@ -46,6 +46,8 @@ final class Appender extends LogAppenderBase {
     private boolean sendingEntries;
     private int openHeartbeats;
     private long lastSentNs;
+    private volatile boolean onceQuick;
+    private volatile int lateTicks;
 
     Appender(Engine engine, RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
         super(division, leader, follower);
@@ -86,6 +88,15 @@ final class Appender extends LogAppenderBase {
         return follower.getLastRpcResponseTime().elapsedTimeMs() < RatisSettings.QUORUM_SILENCE_MS;
     }
 
+    boolean wasOnceQuick() {
+        return onceQuick;
+    }
+
+    /** Whether no answer has come in good time for a while. */
+    boolean isLate() {
+        return lateTicks >= OwnLink.SLOW_TICKS;
+    }
+
     /** Asks now. A follower without a higher term has promised no later leader anything. */
     CompletableFuture<Boolean> isFollowedIn(long leaderTerm) {
         if (!isRunning() || term != leaderTerm) {
@@ -102,6 +113,7 @@ final class Appender extends LogAppenderBase {
         if (!isRunning()) {
             return;
         }
+        lateTicks = Math.min(lateTicks, OwnLink.SLOW_TICKS) + 1;
         if (System.nanoTime() - lastSentNs > QUIET_NS) {
             triggerHeartbeat();
         }
@@ -175,17 +187,29 @@ final class Appender extends LogAppenderBase {
         boolean newcomer = getLeaderState().isFollowerBootstrapping(follower);
         var request = new AppendRequest(
                 self.group(), self.id(), followerId, term, commit, previous, newcomer, engine.hasLaggards(), entries);
-        lastSentNs = System.nanoTime();
+        long sentNs = System.nanoTime();
+        lastSentNs = sentNs;
         return host.peers()
                 .call(followerId.node(), Peers.APPEND, hasEntries ? Peers.PATIENT : Peers.PROMPT, request.encode())
                 .thenApply(AppendReply::decode)
                 .whenComplete((reply, failure) -> {
                     if (failure == null) {
+                        noteRoundTrip(System.nanoTime() - sentNs);
                         onReply(next, entries.size(), reply);
                     } else {
                         onFailure(hasEntries);
                     }
                 });
+    }
+
+    private synchronized void noteRoundTrip(long ns) {
+        if (ns < OwnLink.QUICK_NS) {
+            onceQuick = true;
+        }
+        if (ns < OwnLink.SLOW_NS) {
+            lateTicks = 0;
+            host.link().noteTimelyAnswer();
+        }
     }
 
     private synchronized void onFailure(boolean hadEntries) {
@@ -240,10 +264,14 @@ final class Appender extends LogAppenderBase {
         }
     }
 
-    /** Ratis commits only what the leader has synced too. */
+    /** It takes two copies, of which the leader's need not be one. */
     private boolean mayCommitMore() {
-        return Math.min(follower.getMatchIndex(), getRaftLog().getFlushIndex())
-                > getRaftLog().getLastCommittedIndex();
+        long committed = getRaftLog().getLastCommittedIndex();
+        int copies = getRaftLog().getFlushIndex() > committed ? 1 : 0;
+        for (Appender appender : engine.appenders()) {
+            copies += appender.follower.getMatchIndex() > committed ? 1 : 0;
+        }
+        return copies >= 2 && follower.getMatchIndex() > committed;
     }
 
     /** Whether the match index is worth waking Ratis's leader thread for. */

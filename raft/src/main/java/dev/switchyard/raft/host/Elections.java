@@ -123,14 +123,26 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
 
     /**
      * Two followers lose their leader at the same moment, and if both stood they would split the vote. With equal logs, the
-     * one whose node is not loading gets a head start, then the heir, and otherwise a lot that both can draw decides.
+     * one whose node is not loading gets a head start, then the heir, then the favourite, and otherwise a lot that both can draw decides.
      */
     static boolean goesFirst(GroupId group, Report peer, Report own) {
-        Comparator<Report> order = Comparator.comparing(Report::unprepared)
+        return peer.replica() != null
+                && peer.last().equals(own.last())
+                && order(group).compare(peer, own) < 0;
+    }
+
+    static Comparator<Report> order(GroupId group) {
+        return Comparator.comparing(Report::unprepared)
                 .thenComparing(Report::busy)
                 .thenComparing(report -> !report.heir())
+                .thenComparing(report -> !isFavourite(group, report.members(), report.replica()))
                 .thenComparingLong(report -> lotOf(group, report));
-        return peer.replica() != null && peer.last().equals(own.last()) && order.compare(peer, own) < 0;
+    }
+
+    /** Each group favours a different member, which spreads the first leaders over the nodes. */
+    static boolean isFavourite(GroupId group, List<ReplicaId> members, @Nullable ReplicaId member) {
+        return !members.isEmpty()
+                && members.get(Math.floorMod(group.value(), members.size())).equals(member);
     }
 
     private static long lotOf(GroupId group, Report report) {

@@ -236,7 +236,9 @@ final class Engine implements AutoCloseable {
                 !loading.isPrepared(),
                 replica.host().loaders().isBusy(),
                 inbound.isHeir(),
-                inbound.hasGivenUpLeader(),
+                inbound.hasGivenUpLeader()
+                        && !division.getInfo().isLeader()
+                        && replica.gate().isOpen(),
                 replica.promises().incarnation(),
                 replica.promises().peers());
     }

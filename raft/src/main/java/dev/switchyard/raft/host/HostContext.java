@@ -23,6 +23,7 @@ record HostContext(
         ReplicaHost.Machines machines,
         BulkLimits bulk,
         Loaders loaders,
+        OwnLink link,
         Runnable leaderChanged) {
     String node() {
         return config.node();

@@ -38,7 +38,8 @@ final class Inbound {
     private volatile long heardNs = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
     private volatile long leaderCommit = RaftLog.INVALID_LOG_INDEX;
     private volatile boolean heir;
-    private volatile long givenUpAtNs;
+    private volatile long givenUpAtNs = heardNs;
+    private volatile boolean everLed;
 
     Inbound(Engine engine) {
         this.engine = engine;
@@ -118,6 +119,7 @@ final class Inbound {
         if (reply.getResult() != AppendResult.NOT_LEADER) {
             engine.replica().promises().noteTerm(request.term());
             heardNs = System.nanoTime();
+            everLed = true;
             engine.setLaggards(request.laggards());
             leaderCommit = request.previous() != null ? request.commit() : RaftLog.INVALID_LOG_INDEX;
         }
@@ -156,6 +158,12 @@ final class Inbound {
         givenUpAtNs = heardNs;
     }
 
+    /** Whether it has heard any leader in this run. */
+    boolean wasEverLed() {
+        return everLed;
+    }
+
+    /** Also true until it has heard the first. */
     boolean hasGivenUpLeader() {
         return givenUpAtNs == heardNs;
     }

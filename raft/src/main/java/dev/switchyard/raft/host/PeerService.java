@@ -36,6 +36,7 @@ record PeerService(HostContext context, RatisHost host) {
                     .putVarint(replica.serving().inbound().promisedTerm())
                     .bytes());
         });
+        port.register(Peers.PING, body -> CompletableFuture.completedFuture(Bytes.EMPTY));
         port.register(Peers.HOLD, body -> Lifelines.serve(context));
         port.register(Peers.VOTE, body -> {
             var request = Wire.decode(RequestVoteRequestProto.parser(), body);

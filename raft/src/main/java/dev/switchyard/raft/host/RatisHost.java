@@ -92,14 +92,16 @@ public final class RatisHost implements ReplicaHost {
             RpcRegistry peerPort,
             Function<String, @Nullable String> addresses,
             Machines machines) {
+        Peers peers = new Peers(rpc, addresses);
         context = new HostContext(
                 config,
-                new Peers(rpc, addresses),
+                peers,
                 this::execute,
                 ticker,
                 machines,
                 new BulkLimits(),
                 new Loaders(),
+                new OwnLink(peers, config.node()),
                 () -> leaderListener.run());
         rejoiner = new Rejoiner(context, this);
         lifelines = new Lifelines(context, replicas.values());
@@ -130,7 +132,8 @@ public final class RatisHost implements ReplicaHost {
     }
 
     private void scrub() {
-        long budgetBytes = CHECKED_BYTES_PER_S;
+        // Loading and catching up give a group its third copy back, and need the same disk and cores.
+        long budgetBytes = caughtUp.isDone() && !context.loaders().isBusy() ? CHECKED_BYTES_PER_S : 0;
         for (RatisReplica replica : replicas.values()) {
             ArchiveKeeper keeper = replica.archiveKeeper().orElse(null);
             if (keeper != null) {
@@ -172,6 +175,7 @@ public final class RatisHost implements ReplicaHost {
         }
         rejoiner.tick();
         lifelines.tick();
+        context.link().tick(replicas.values().stream().anyMatch(replica -> replica.leadingTerm() != 0));
         boolean catchingUp = replicas.values().stream().anyMatch(RatisReplica::isCatchingUp);
         context.loaders().tick(catchingUp);
         if (!catchingUp) {

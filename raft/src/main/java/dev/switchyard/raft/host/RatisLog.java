@@ -43,6 +43,7 @@ final class RatisLog extends RaftLogBase {
     private final EntryCache cache;
     private long cuts;
     private volatile long syncedIndex;
+    private volatile long commitIndex;
 
     RatisLog(Engine engine, RaftServer.Division division, RaftProperties properties) {
         super(division.getMemberId(), engine.machine()::snapshotIndex, properties);
@@ -59,6 +60,7 @@ final class RatisLog extends RaftLogBase {
                 folder,
                 Math.min(LogFile.MAX_SEGMENT_BYTES, heapBytes / 2),
                 failure -> replica.host().fail("The log of " + replica.group() + " cannot be written", failure));
+        commitIndex = getSnapshotIndex();
         Position last = index.last();
         syncedIndex = last == null ? getSnapshotIndex() : last.index();
     }
@@ -123,13 +125,37 @@ final class RatisLog extends RaftLogBase {
         });
     }
 
-    /** Neither a follower's answer nor a leader's commit can count an entry before it is noted here. */
+    /** Neither a follower's answer nor a leader's commit can count this copy before it is noted here. */
     private void setSynced(long entry) {
         Position position = index.positionOf(entry);
         engine.replica()
                 .promises()
                 .noteLog(position != null ? position : engine.snapshots().last());
         syncedIndex = entry;
+    }
+
+    /**
+     * Raft's rule. Ratis also waits for the leader's own sync when both followers have the entry, so that one slow disk
+     * stops its group. This does so only once the entries that wait for that disk fill their room.
+     *
+     * @param held the last entry that a majority has synced; for a follower, the last that it knows to be committed
+     */
+    @Override
+    public boolean updateCommitIndex(long held, long currentTerm, boolean isLeader) {
+        synchronized (lock) {
+            cache.dropExcess(syncedIndex);
+            Position last = index.positionOf(isLeader && !cache.isFull() ? held : Math.min(held, syncedIndex));
+            boolean commits = last != null && last.index() > commitIndex && (!isLeader || last.term() == currentTerm);
+            if (commits) {
+                commitIndex = Objects.requireNonNull(last).index();
+            }
+            return commits;
+        }
+    }
+
+    @Override
+    public long getLastCommittedIndex() {
+        return commitIndex;
     }
 
     /** It blocks. The file with the last entry stays, so that the log always knows its end. */

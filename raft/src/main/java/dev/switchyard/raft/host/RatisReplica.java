@@ -271,15 +271,14 @@ final class RatisReplica {
         return running != null && running.division().getInfo().isFollower();
     }
 
-    /** After a start, each group gives a different member a head start, which spreads the leaders over the nodes. */
+    /** If the first election is left to Ratis's timers, the group's favourite gets a head start. */
     boolean yieldsFirstElection() {
         Engine running = engine;
         if (running == null || ticker == null || !gate.isOpen()) {
             return true;
         }
-        List<ReplicaId> members = running.members();
         return System.nanoTime() - gateClosedNs < HEAD_START_NS
-                && !members.get(Math.floorMod(group().value(), members.size())).equals(id());
+                && !Elections.isFavourite(group(), running.members(), id());
     }
 
     Engine running() {

@@ -116,10 +116,11 @@ final class ReplicaHandle implements Replica {
         });
     }
 
-    /** Appends fail while a handover waits, so it must not wait for a dead replica. */
+    /** Appends fail while a handover waits, so it must not wait for a dead replica, nor for one behind a slow link. */
     private ReplicaId answeringFollower(Engine engine, String node) {
+        boolean allLate = engine.appenders().stream().allMatch(Appender::isLate);
         return engine.appenders().stream()
-                .filter(Appender::isAnswering)
+                .filter(appender -> appender.isAnswering() && (allLate || !appender.isLate()))
                 .map(Appender::followerId)
                 .filter(id -> id.node().equals(node))
                 .findFirst()

@@ -7,19 +7,14 @@ import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.server.RaftConfiguration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +30,11 @@ final class ReplicaTicker {
     private static final int SILENT_TICKS_TO_STAND = 5;
 
     private static final int TICKS_BETWEEN_APPLIES = 3;
-    private static final int SLOW_DISK_TICKS = 3;
-    private static final int SLOW_DISK_STRIKES = 7;
     private static final int FIRST_TICKS = 10;
+
+    /** A node that is busy catching up may not get to its leader's calls for this long. */
+    private static final int LEADER_PATIENCE_MS = 5_000;
+
     private static final int QUICK_ROUNDS = 25;
     private static final int TICKS_BETWEEN_SLOW_ROUNDS = 5;
 
@@ -45,10 +42,9 @@ final class ReplicaTicker {
     private final RatisReplica replica;
     private final Succession succession;
     private final Takeover takeover;
+    private final Abdication abdication;
     private final Deque<Long> recentCommits = new ArrayDeque<>();
-    private final Deque<Long> recentlyHeld = new ArrayDeque<>();
     private final AtomicBoolean asking = new AtomicBoolean();
-    private final AtomicBoolean steppingDown = new AtomicBoolean();
     private volatile List<String> newestNodes = List.of();
     private volatile boolean inStep;
 
@@ -58,24 +54,20 @@ final class ReplicaTicker {
     private long ticks;
     private long heardNs;
     private int silentTicks;
-    private int slowDiskStrikes;
 
     ReplicaTicker(Engine engine) {
         this.engine = engine;
         replica = engine.replica();
         succession = new Succession(engine);
         takeover = new Takeover(engine);
+        abdication = new Abdication(engine);
     }
 
     void tick() {
         engine.appenders().forEach(Appender::tick);
         boolean leader = engine.division().getInfo().isLeader();
-        if (leader) {
-            stepDownIfCutOff();
-            handOverIfDiskIsSlow();
-        } else {
-            recentlyHeld.clear();
-            slowDiskStrikes = 0;
+        abdication.tick(leader);
+        if (!leader) {
             standIfLeaderIsSilent();
         }
         succession.tick();
@@ -113,7 +105,7 @@ final class ReplicaTicker {
 
     /** Whether it is behind a leader, or has only just started to look for one. Only the ticker may ask. */
     boolean isCatchingUp() {
-        return !inStep && (engine.inbound().hearsLeader() || ticks < FIRST_TICKS);
+        return !inStep && (engine.inbound().silentMs() < LEADER_PATIENCE_MS || ticks < FIRST_TICKS);
     }
 
     boolean hasMemberBehind() {
@@ -192,50 +184,6 @@ final class ReplicaTicker {
         }
     }
 
-    /** Ratis checks this only while the leader is idle, so one that keeps appending would never step down. */
-    private void stepDownIfCutOff() {
-        RaftConfiguration configuration = engine.division().getRaftConf();
-        long silent = engine.appenders().stream()
-                .filter(appender -> !appender.isAnswering() && configuration.getPeer(appender.getFollowerId()) != null)
-                .count();
-        if (silent > 0 && silent * 2 >= configuration.getAllPeers().size()) {
-            stepDown(() -> handOver(null));
-        }
-    }
-
-    /**
-     * Ratis commits nothing that the leader has not synced itself, so its disk alone could hold up the group. Each tick at
-     * which all its followers are well ahead of it is a strike, and each other tick takes one back.
-     */
-    private void handOverIfDiskIsSlow() {
-        Optional<Appender> slowest = engine.appenders().stream()
-                .min(Comparator.comparingLong(appender -> appender.getFollower().getMatchIndex()));
-        if (slowest.isEmpty()) {
-            return;
-        }
-        recentlyHeld.addLast(slowest.get().getFollower().getMatchIndex());
-        boolean behind = recentlyHeld.size() > SLOW_DISK_TICKS
-                && engine.division().getRaftLog().getFlushIndex() < recentlyHeld.removeFirst();
-        slowDiskStrikes = Math.max(0, slowDiskStrikes + (behind ? 1 : -1));
-        if (slowDiskStrikes >= SLOW_DISK_STRIKES) {
-            slowDiskStrikes = SLOW_DISK_STRIKES;
-            stepDown(() -> Succession.preparedFollowers(engine)
-                    .thenCompose(prepared -> prepared.isEmpty()
-                            ? CompletableFuture.completedFuture(null)
-                            : handOver(prepared.get(0).replica())));
-        }
-    }
-
-    private void stepDown(Supplier<CompletableFuture<Void>> how) {
-        if (steppingDown.compareAndSet(false, true)) {
-            how.get().whenComplete((done, failure) -> steppingDown.set(false));
-        }
-    }
-
-    private CompletableFuture<Void> handOver(@Nullable ReplicaId successor) {
-        return replica.host().inBackground(() -> engine.handOver(successor)).thenCompose(outcome -> outcome);
-    }
-
     /** One round of reports: it feeds the gate, and tells a replica without a leader whether it has been removed. */
     void askPeers() {
         if (!asking.compareAndSet(false, true)) {
@@ -247,6 +195,8 @@ final class ReplicaTicker {
         nodes.addAll(replica.hints());
         nodes.remove(replica.host().node());
         Gate gate = replica.gate();
+        // From before the questions, so that two replicas cannot each find that they go first.
+        Report before = engine.report();
         replica.host()
                 .peers()
                 .reports(
@@ -255,7 +205,10 @@ final class ReplicaTicker {
                                 replica.id(),
                                 replica.promises().incarnation()),
                         nodes)
-                .thenAccept(reports -> weigh(reports, gate))
+                .thenAccept(reports -> {
+                    weigh(reports, gate);
+                    takeover.standIfNobodyLeads(before, reports);
+                })
                 .whenComplete((done, failure) -> asking.set(false));
     }
 
@@ -267,6 +220,9 @@ final class ReplicaTicker {
         Report.newest(reports.stream()
                         .filter(report -> report.excludes(replica.id()))
                         .toList())
-                .ifPresentOrElse(replica::removedBy, () -> replica.promises().weigh(answers, own, gate));
+                .ifPresentOrElse(replica::removedBy, () -> {
+                    replica.promises().weigh(answers, own, gate);
+                    replica.promises().review(gate, own.term());
+                });
     }
 }

@@ -17,6 +17,9 @@ final class Succession {
     /** An ordinary new leader replays for less than this, and another election would only add to the wait. */
     private static final int REPLAY_TICKS = 4;
 
+    /** After a start all load at once, and a follower that ends first is seldom ahead by more than an election costs. */
+    private static final int FIRST_LOAD_TICKS = 5;
+
     private final Engine engine;
     private final AtomicBoolean asking = new AtomicBoolean();
     private int idleTicks;
@@ -27,7 +30,8 @@ final class Succession {
 
     void tick() {
         idleTicks = isIdleLeader() ? idleTicks + 1 : 0;
-        int patience = engine.loading().isPrepared() ? REPLAY_TICKS : 0;
+        int patience =
+                engine.loading().isPrepared() ? REPLAY_TICKS : engine.inbound().wasEverLed() ? 0 : FIRST_LOAD_TICKS;
         if (idleTicks > patience && asking.compareAndSet(false, true)) {
             preparedFollowers(engine).thenCompose(this::choose).whenComplete((done, failure) -> asking.set(false));
         }

@@ -14,7 +14,7 @@ import org.apache.ratis.server.DivisionInfo;
 /**
  * Replaces a lost leader sooner than Ratis's timer would, which takes one to two timeouts. A follower that has given its
  * leader up asks the others, as in a pre-vote. Once a majority has given it up, the best of them stands as it would in a
- * handover. If anything here fails, the timer still runs.
+ * handover. The first leader after a start is found in the same way. If anything here fails, the timer still runs.
  */
 final class Takeover {
     private static final int ASK_EVERY_MS = 25;
@@ -53,12 +53,27 @@ final class Takeover {
                 .reports(replica.group(), ReplicaId.nodesOf(others))
                 .thenCompose(reports -> replica.host().runInBackground(() -> {
                     if (mayStand() && shouldStand(replica.group(), engine.report(), reports)) {
-                        engine.server().startLeaderElection(inPlaceOf(leader));
+                        engine.server().startLeaderElection(inPlaceOf(ReplicaId.of(leader)));
                     }
                 }))
                 .whenComplete((done, failure) -> replica.host()
                         .timer()
                         .schedule(() -> ask(roundsLeft - 1), ASK_EVERY_MS, TimeUnit.MILLISECONDS));
+    }
+
+    /** For a replica that has yet to hear a leader, and so has not been asking in its place. */
+    void standIfNobodyLeads(Report own, List<Report> reports) {
+        boolean leaderless = own.leaderLost()
+                && reports.stream().allMatch(peer -> peer.replica() == null || peer.leaderLost())
+                && !engine.inbound().wasEverLed();
+        if (leaderless && shouldStand(replica.group(), own, reports)) {
+            replica.host().runInBackground(() -> {
+                DivisionInfo info = engine.division().getInfo();
+                if (mayStand() && info.isFollower() && engine.term() == own.term()) {
+                    engine.server().startLeaderElection(inPlaceOf(replica.id()));
+                }
+            });
+        }
     }
 
     private boolean mayStand() {
@@ -80,9 +95,9 @@ final class Takeover {
     }
 
     /** Ratis refuses it if the term or the leader has changed meanwhile. */
-    private StartLeaderElectionRequestProto inPlaceOf(RaftPeerId leader) {
+    private StartLeaderElectionRequestProto inPlaceOf(ReplicaId leader) {
         return StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(Wire.header(replica.group(), ReplicaId.of(leader), replica.id()))
+                .setServerRequest(Wire.header(replica.group(), leader, replica.id()))
                 .setLeaderLastEntry(engine.last().toTermIndex().toProto())
                 .build();
     }

@@ -27,6 +27,7 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     public static final int READ_ENTRIES = 9;
     public static final int HOLD = 10;
     public static final int TERM = 11;
+    public static final int PING = 12;
 
     public static final Duration PROMPT = Duration.ofSeconds(2);
     public static final Duration PATIENT = Duration.ofSeconds(30);

@@ -52,9 +52,13 @@ public final class EntryCache {
         }
     }
 
+    public boolean isFull() {
+        return bytes > mostBytes;
+    }
+
     /** A backlog that arrives faster than it is applied waits on the disk, not on the heap. */
     public void dropExcess(long syncedIndex) {
-        while (bytes > mostBytes && entries.firstKey() < syncedIndex) {
+        while (isFull() && entries.firstKey() < syncedIndex) {
             dropThrough(entries.firstKey());
         }
     }

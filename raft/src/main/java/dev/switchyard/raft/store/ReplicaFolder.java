@@ -87,7 +87,8 @@ public record ReplicaFolder(Path path, GroupId group) {
         String stored = Files.exists(termAndVote) ? new String(Files.readAllBytes(termAndVote), UTF_8) : "";
         if (!stored.matches("(?s)(?=.*(^|\n)term=\\d{1,18}\n)(?=.*(^|\n)votedFor=)(?!.*\\\\u)[\\s\\p{Graph}]*")) {
             // The gate makes a forgotten term or vote harmless.
-            Disk.replace(termAndVote, Bytes.of("term=0\nvotedFor=\n".getBytes(UTF_8)));
+            long term = start == null ? 0 : start.last().term();
+            Disk.replace(termAndVote, Bytes.of(("term=" + term + "\nvotedFor=\n").getBytes(UTF_8)));
         }
         Path configuration = segments().resolve("raft-meta.conf");
         if (start == null) {

@@ -5,7 +5,6 @@ import dev.switchyard.protocol.Json;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.Manifest;
 import dev.switchyard.raft.message.Peers;
-import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -18,16 +17,14 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
     /** Asks the leader to check its own copy, in place of a chunk. */
     public static final long SUSPECT = -1;
 
-    /** Twice the free space at which a node refuses events. */
-    private static final long MAX_RESERVE_BYTES = 4L << 30;
-
     public Path run() throws IOException {
         Path draft = snapshots.newDraft();
         try {
             long missingBytes = offer.manifest().files().stream()
                     .mapToLong(Manifest.Part::size)
                     .sum();
-            long reserveBytes = reserveBytes(draft.toFile(), missingBytes);
+            // A small snapshot, such as control's, is still taken by a node that is short of disk.
+            long reserveBytes = Math.min(missingBytes, Disk.roomyBytes(draft.toFile()));
             for (Manifest.Part part : offer.manifest().files()) {
                 // A full disk would stop every replica on this node, and others write to it meanwhile.
                 if (missingBytes > draft.toFile().getUsableSpace() - reserveBytes) {
@@ -41,11 +38,6 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
             Disk.delete(draft);
             throw e;
         }
-    }
-
-    /** A small snapshot, such as control's, is still taken by a node that is short of disk. */
-    private static long reserveBytes(File folder, long snapshotBytes) {
-        return Math.min(snapshotBytes, Math.min(MAX_RESERVE_BYTES, folder.getTotalSpace() / 5));
     }
 
     private void copy(Manifest.Part part, Path folder) throws IOException {

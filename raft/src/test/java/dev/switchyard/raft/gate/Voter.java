@@ -4,12 +4,14 @@ import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One run of a simulated replica's process: textbook Raft around the production {@link Gate} and {@link Promises}, which it
@@ -264,7 +266,10 @@ final class Voter {
     }
 
     private void commit() {
-        int held = Math.min(disk.log.size(), matched.values().stream().reduce(0, Math::max));
+        int held = Stream.concat(Stream.of(disk.log.size(), 0), matched.values().stream())
+                .sorted(Comparator.reverseOrder())
+                .toList()
+                .get(1);
         if (leader && held > 0 && log.get(held - 1) == disk.term) {
             world.checker.committed(disk.term, log.subList(0, held));
         }

@@ -9,6 +9,7 @@ import dev.switchyard.raft.message.Report;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -103,6 +104,22 @@ class ElectionsTest {
         for (Position other : List.of(new Position(3, 69), new Position(3, 71), new Position(2, 70))) {
             assertThat(groupsWhereFirst(Follower.READY.on("a", other), Follower.LOADING.on("b")))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void ofThreeThatHaveNoLeaderExactlyOneStandsAndEachIsThatOneInAThirdOfTheGroups() {
+        List<Report> all =
+                Stream.of("a", "b", "c").map(node -> ofThree(node, LAST, true)).toList();
+        for (GroupId group : GROUPS) {
+            assertThat(all.stream()
+                            .filter(own -> Takeover.shouldStand(
+                                    group,
+                                    own,
+                                    all.stream()
+                                            .filter(peer -> !peer.equals(own))
+                                            .toList())))
+                    .containsExactly(all.get(group.value() % 3));
         }
     }
 

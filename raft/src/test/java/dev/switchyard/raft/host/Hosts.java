@@ -46,6 +46,7 @@ final class Hosts implements AutoCloseable {
     private final Map<String, Node> running = new ConcurrentHashMap<>();
     private final Set<String> isolated = ConcurrentHashMap.newKeySet();
     private final Set<String> deaf = ConcurrentHashMap.newKeySet();
+    private final Map<String, Integer> delaysMs = new ConcurrentHashMap<>();
     private final Set<String> mute = ConcurrentHashMap.newKeySet();
     final AtomicInteger votesAskedByTheDeaf = new AtomicInteger();
     private final Map<String, ListMachine.Hindrances> hindrances = new ConcurrentHashMap<>();
@@ -108,6 +109,11 @@ final class Hosts implements AutoCloseable {
             @Override
             public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
                 CompletableFuture<Bytes> reply = rpc.call(address, method, timeout, body);
+                int delayMs = delayMs(name, address);
+                if (delayMs > 0) {
+                    return reply.thenApplyAsync(
+                            bytes -> bytes, CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS));
+                }
                 if (!deaf.contains(name)) {
                     return reply;
                 }
@@ -120,6 +126,19 @@ final class Hosts implements AutoCloseable {
                 rpc.close();
             }
         };
+    }
+
+    /** Holds up the replies between this node and the others. */
+    void delay(String name, int millis) {
+        delaysMs.put(name, millis);
+    }
+
+    private int delayMs(String from, String address) {
+        return running.entrySet().stream()
+                .filter(to ->
+                        to.getValue().address().equals(address) && !to.getKey().equals(from))
+                .mapToInt(to -> Math.max(delaysMs.getOrDefault(from, 0), delaysMs.getOrDefault(to.getKey(), 0)))
+                .sum();
     }
 
     /** Its calls arrive, but nothing reaches it. */

@@ -5,6 +5,7 @@ import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.store.LogWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,6 +50,69 @@ class StallTest {
                 recovered.complete(null);
             }
             hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void followersCommitWithoutTheLeadersDiskButOnlyBoth() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            Engine leader = engine(hosts, hosts.leader());
+            Replica replica = hosts.machine(hosts.leader()).replica;
+            CompletableFuture<Void> recovered = new CompletableFuture<>();
+            leader.log().writer().submit(recovered::join);
+            try {
+                replica.append(ListMachine.entry("on two disks", 0)).join();
+                long committed = leader.log().getLastCommittedIndex();
+                assertThat(leader.log().getFlushIndex()).isLessThan(committed);
+
+                engine(hosts, hosts.followers().get(0)).log().writer().submit(recovered::join);
+                CompletableFuture<Void> alone = replica.append(ListMachine.entry("on one disk", 0));
+                Hosts.sleep(500);
+                assertThat(alone.isDone() && !alone.isCompletedExceptionally()).isFalse();
+                assertThat(leader.log().getLastCommittedIndex()).isEqualTo(committed);
+            } finally {
+                recovered.complete(null);
+            }
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void leaderWhoseLinkTurnsSlowHandsOverAndIsNotHandedBackTo() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            String slow = hosts.leader();
+            await(
+                    "all was quick",
+                    () -> engine(hosts, slow).appenders().stream().allMatch(Appender::wasOnceQuick));
+            hosts.delay(slow, 250);
+            await("another leads", () -> !hosts.leader().equals(slow));
+            Engine successor = engine(hosts, hosts.leader());
+            await(
+                    "only that one is late",
+                    () -> successor.appenders().stream()
+                            .allMatch(follower -> follower.isLate()
+                                    == follower.followerId().node().equals(slow)));
+            assertThatThrownBy(hosts.machine(hosts.leader()).replica.handOver(slow)::join)
+                    .hasMessageContaining("no answering replica");
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void leaderThatWasElectedOnSlowLinksStays() throws IOException {
+        try (Hosts hosts = new Hosts(root)) {
+            ABC.forEach(name -> hosts.delay(name, 170));
+            hosts.found().append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            long term = hosts.status("a").term();
+            hosts.append(20, 100);
+            assertThat(hosts.status("a").term()).isEqualTo(term);
         }
     }
 
