@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.EventWriter;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ public final class EventBatch {
     private static final EventData NO_DATA = new EventData();
 
     private final Encoder events = new Encoder(256);
+    private final EventWriter head = new EventWriter();
     private final Amount amount = new Amount();
     private final Map<Integer, String> problems = new HashMap<>();
     private final EventData ownData = new EventData();
@@ -34,15 +36,18 @@ public final class EventBatch {
         Map<String, ?> members = event.data();
         int start = events.size();
         try {
-            events.putFixed(timeNanos);
+            head.begin(events, timeNanos);
             putName("tenant", event.tenant());
             putName("meter", event.meter());
+            head.endSeries(events.size());
             putName("source", event.source());
+            head.endSource(events.size());
             putId(event.id());
-            amountOf(event.value()).write(events);
+            head.putValue(events, amountOf(event.value()));
             ownData.clear()
                     .putAll(members == null ? Map.of() : members)
                     .writeTo(events, EventFormat.isClamped(timeNanos) ? time.toString() : null);
+            head.end(events);
             size++;
             start = events.size();
         } catch (IllegalArgumentException e) {
@@ -86,7 +91,8 @@ public final class EventBatch {
     private int begin(Series series, long timeNanos) {
         byte[] names = series.encoded;
         int start = events.size();
-        events.putFixed(timeNanos).putRaw(names, 0, names.length);
+        head.begin(events, timeNanos).endSeries(events.size() + series.seriesLength);
+        head.endSource(events.putRaw(names, 0, names.length).size());
         return start;
     }
 
@@ -96,8 +102,9 @@ public final class EventBatch {
                 throw new IllegalArgumentException(
                         "the scale is " + scale + "; it must be 0 to " + Amount.MAX_NARROW_SCALE);
             }
-            amount.set(unscaled, scale).write(events);
+            head.putValue(events, amount.set(unscaled, scale));
             (data == null ? NO_DATA : data).writeTo(events, null);
+            head.end(events);
         } catch (IllegalArgumentException e) {
             return takeBack(start, e);
         }

@@ -124,10 +124,8 @@ public final class EventData {
         }
         if (trueTime != null) {
             writeWithTime(out, trueTime);
-        } else if (isEmpty()) {
-            out.putBytes(Bytes.EMPTY);
-        } else {
-            out.putVarint(checked(json.size() + CLOSING_BYTES));
+        } else if (!isEmpty()) {
+            requireFits(json.size() + CLOSING_BYTES);
             out.putRaw(json.array(), 0, json.size()).putByte('}').putByte('}');
         }
     }
@@ -138,14 +136,14 @@ public final class EventData {
             rest.raw(',').raw(new Bytes(json.array(), 1, json.size() - 1)).raw('}');
         }
         rest.raw('}');
-        out.putBytes(rest.array(), 0, checked(rest.size()));
+        requireFits(rest.size());
+        out.putRaw(rest.array(), 0, rest.size());
     }
 
-    private static int checked(int bytes) {
+    private static void requireFits(int bytes) {
         if (bytes > EventFormat.MAX_REST_BYTES) {
             throw new IllegalArgumentException(
                     "data has " + bytes + " bytes as JSON; the limit is " + EventFormat.MAX_REST_BYTES);
         }
-        return bytes;
     }
 }

@@ -29,7 +29,7 @@ public final class IngestProtocol {
     /** How long a node holds a {@link #WATCH} while nothing changes. */
     public static final Duration WATCH_HOLD = Duration.ofSeconds(10);
 
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     private IngestProtocol() {}
 

@@ -11,12 +11,14 @@ import java.util.UUID;
  *
  * <pre>
  * time      8 bytes, Unix nanoseconds
+ * digits    8 bytes: the value without its point
+ * sizes     8 bytes, from the lowest: 2 of the series' length, 2 of the source's, 1 of the value's scale, 3 of the rest's length
  * tenant    varint length, UTF-8   \ series   \
  * meter     varint length, UTF-8   /           | identity: one spelling only, so that
  * source    varint length, UTF-8               | equal identities are equal bytes
  * id        varint length, UTF-8; or length 0 and 16 bytes for a lower-case UUID
- * value     an {@link Amount}
- * rest      varint length, a JSON object or nothing: every other attribute, and data without its value
+ * value     an {@link Amount}, only if the scale is {@link #WIDE}
+ * rest      a JSON object or nothing: every other attribute, and data without its value
  * </pre>
  */
 public final class EventFormat {
@@ -29,6 +31,14 @@ public final class EventFormat {
 
     public static final long NANOS_PER_SECOND = 1_000_000_000L;
     public static final int UUID_BYTES = 16;
+    /** In the place of a scale, for an event without a value. */
+    public static final int ABSENT = -1;
+
+    /** In the place of a scale, for a value that is not {@link Amount#isNarrow narrow}. */
+    public static final int WIDE = -2;
+
+    static final int HEAD_BYTES = 3 * Long.BYTES;
+
     static final int UUID_CHARS = 36;
 
     private static final long MAX_SECONDS = Long.MAX_VALUE / NANOS_PER_SECOND - 1;
@@ -50,10 +60,17 @@ public final class EventFormat {
     /** Appends one event. The caller has checked the limits. */
     public static void write(
             Encoder out, long timeNanos, Bytes tenant, Bytes meter, Bytes source, Bytes id, Amount value, Bytes rest) {
-        out.putFixed(timeNanos).putBytes(tenant).putBytes(meter).putBytes(source);
+        EventWriter event = new EventWriter().begin(out, timeNanos);
+        out.putBytes(tenant).putBytes(meter);
+        event.endSeries(out.size());
+        event.endSource(out.putBytes(source).size());
         writeId(out, id.array(), id.offset(), id.length());
-        value.write(out);
-        out.putBytes(rest);
+        event.putValue(out, value);
+        event.end(out.putRaw(rest));
+    }
+
+    public static int scaleOf(Amount value) {
+        return !value.isNarrow() ? WIDE : value.isAbsent() ? ABSENT : value.scale();
     }
 
     /** The id must not be empty. */

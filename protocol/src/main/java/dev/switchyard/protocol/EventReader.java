@@ -8,19 +8,14 @@ import java.time.Instant;
 
 /** Steps through a run of events in {@link EventFormat} with no object for each. */
 public final class EventReader {
-    private static final int SHORT_BYTES = 128;
-
     private final Decoder in;
     private final byte[] array;
     private final Amount value = new Amount();
     private int start;
-    private long timeNanos;
-    private int tenantOffset;
-    private int tenantLength;
-    private int meterOffset;
-    private int meterLength;
-    private int sourceOffset;
-    private int sourceLength;
+    private int seriesLength;
+    private int sourceKeyLength;
+    private int scale;
+    private long digits;
     private int idOffset;
     private int idLength;
     /** As it is written: 0 for a UUID. */
@@ -39,55 +34,35 @@ public final class EventReader {
         if (!in.hasMore()) {
             return false;
         }
-        start = in.position();
-        timeNanos = in.getFixed();
-        if (!readShortNames()) {
-            readNames();
+        start = in.skip(EventFormat.HEAD_BYTES);
+        long sizes = Decoder.fixedAt(array, start + 2 * Long.BYTES);
+        digits = Decoder.fixedAt(array, start + Long.BYTES);
+        seriesLength = (char) sizes;
+        sourceKeyLength = (char) (sizes >>> 16);
+        scale = (byte) (sizes >>> 32);
+        restLength = (int) (sizes >>> 40);
+        in.skip(seriesLength + sourceKeyLength);
+        storedIdLength = in.getInt();
+        // Without a branch, since kinds of id may be mixed at random.
+        idLength = storedIdLength + ((storedIdLength - 1) >>> 31) * EventFormat.UUID_BYTES;
+        idOffset = in.skip(idLength);
+        if (scale < 0 || scale > Amount.MAX_NARROW_SCALE) {
+            readOtherValue();
         }
-        value.read(in);
-        restLength = in.getInt();
         restOffset = in.skip(restLength);
         return true;
     }
 
-    /** Nearly always each length is one byte, and one check of the run's end does for all four. */
-    private boolean readShortNames() {
-        byte[] bytes = array;
-        int tenant = in.position();
-        if (tenant > bytes.length - 4 * SHORT_BYTES) {
-            return false;
+    private void readOtherValue() {
+        if (scale == EventFormat.WIDE) {
+            value.read(in);
+        } else if (scale == EventFormat.ABSENT) {
+            value.setAbsent();
+        } else {
+            throw new MalformedException("not a decimal");
         }
-        int meter = tenant + 1 + (bytes[tenant] & 0x7F);
-        int source = meter + 1 + (bytes[meter] & 0x7F);
-        int id = source + 1 + (bytes[source] & 0x7F);
-        int length = bytes[id];
-        if ((bytes[tenant] | bytes[meter] | bytes[source] | length) < 0) {
-            return false;
-        }
-        tenantOffset = tenant + 1;
-        tenantLength = meter - tenantOffset;
-        meterOffset = meter + 1;
-        meterLength = source - meterOffset;
-        sourceOffset = source + 1;
-        sourceLength = id - sourceOffset;
-        idOffset = id + 1;
-        // Without a branch, since kinds of id may be mixed at random.
-        idLength = length + ((length - 1) >>> 31) * EventFormat.UUID_BYTES;
-        storedIdLength = length;
-        in.skip(idOffset + idLength - tenant);
-        return true;
-    }
-
-    private void readNames() {
-        tenantLength = in.getInt();
-        tenantOffset = in.skip(tenantLength);
-        meterLength = in.getInt();
-        meterOffset = in.skip(meterLength);
-        sourceLength = in.getInt();
-        sourceOffset = in.skip(sourceLength);
-        storedIdLength = in.getInt();
-        idLength = hasPackedId() ? EventFormat.UUID_BYTES : storedIdLength;
-        idOffset = in.skip(idLength);
+        scale = EventFormat.scaleOf(value);
+        digits = value.unscaled();
     }
 
     /** Whether an event from outside keeps the limits and spells its identity in the one allowed way. */
@@ -95,20 +70,41 @@ public final class EventReader {
         return hasValidNames() && (hasPackedId() || isTextId(array, idOffset, idLength)) && hasValidValueAndRest();
     }
 
-    /** The tenant, the meter and the source. */
+    /**
+     * The tenant, the meter and the source. Throws {@link MalformedException} if the head disagrees with their lengths, which
+     * {@link #next} does not check: a leader needs to only once for each name.
+     */
     public boolean hasValidNames() {
-        return isName(array, tenantOffset, tenantLength)
-                && isName(array, meterOffset, meterLength)
-                && isName(array, sourceOffset, sourceLength);
+        Decoder series = series();
+        Decoder source = sourceKey();
+        Bytes tenant = series.getBytes();
+        Bytes meter = series.getBytes();
+        Bytes name = source.getBytes();
+        if (series.hasMore() || source.hasMore()) {
+            throw new MalformedException("an event's names are shorter than its head says");
+        }
+        return isName(tenant) && isName(meter) && isName(name);
+    }
+
+    private Decoder series() {
+        return new Decoder(new Bytes(array, keyOffset(), seriesLength));
+    }
+
+    private Decoder sourceKey() {
+        return new Decoder(new Bytes(array, sourceKeyOffset(), sourceKeyLength));
     }
 
     public boolean hasValidValueAndRest() {
-        return value.fits(Amount.MAX_DIGITS) && restLength <= EventFormat.MAX_REST_BYTES;
+        return (scale != EventFormat.WIDE || value.fits(Amount.MAX_DIGITS)) && restLength <= EventFormat.MAX_REST_BYTES;
     }
 
     /** Whether it is a valid id that should not have been packed. */
     public static boolean isTextId(byte[] array, int offset, int length) {
         return isName(array, offset, length) && !EventFormat.isUuid(array, offset, length);
+    }
+
+    private static boolean isName(Bytes name) {
+        return isName(name.array(), name.offset(), name.length());
     }
 
     private static boolean isName(byte[] array, int offset, int length) {
@@ -142,7 +138,7 @@ public final class EventReader {
 
     /** Where both the identity and the series start. */
     public int keyOffset() {
-        return start + Long.BYTES;
+        return start + EventFormat.HEAD_BYTES;
     }
 
     public int identityLength() {
@@ -150,16 +146,16 @@ public final class EventReader {
     }
 
     public int seriesLength() {
-        return meterOffset + meterLength - keyOffset();
+        return seriesLength;
     }
 
     /** Where the source starts, with its length. */
     public int sourceKeyOffset() {
-        return meterOffset + meterLength;
+        return keyOffset() + seriesLength;
     }
 
     public int sourceKeyLength() {
-        return sourceOffset + sourceLength - sourceKeyOffset();
+        return sourceKeyLength;
     }
 
     public boolean hasPackedId() {
@@ -180,40 +176,57 @@ public final class EventReader {
     }
 
     public long timeNanos() {
-        return timeNanos;
+        return Decoder.fixedAt(array, start);
     }
 
     public long timeS() {
-        return Math.floorDiv(timeNanos, EventFormat.NANOS_PER_SECOND);
+        return Math.floorDiv(timeNanos(), EventFormat.NANOS_PER_SECOND);
     }
 
     public int bucket() {
-        return Partitioner.bucket(array, tenantOffset, tenantLength);
+        int length = array[keyOffset()];
+        if (length >= 0 && length < seriesLength) {
+            return Partitioner.bucket(array, keyOffset() + 1, length);
+        }
+        Bytes tenant = tenantBytes();
+        return Partitioner.bucket(array, tenant.offset(), tenant.length());
     }
 
     /** Changes with the next event. */
     public Amount value() {
-        return value;
+        return scale < 0 ? value : value.set(digits, scale);
+    }
+
+    /** The value's scale, {@link EventFormat#ABSENT} or {@link EventFormat#WIDE}. */
+    public int scale() {
+        return scale;
+    }
+
+    /** A narrow value without its point. */
+    public long digits() {
+        return digits;
     }
 
     public Instant time() {
-        return Instant.ofEpochSecond(0, timeNanos);
+        return Instant.ofEpochSecond(0, timeNanos());
     }
 
     public Bytes tenantBytes() {
-        return new Bytes(array, tenantOffset, tenantLength);
+        return series().getBytes();
     }
 
     public String tenant() {
-        return new String(array, tenantOffset, tenantLength, UTF_8);
+        return series().getString();
     }
 
     public String meter() {
-        return new String(array, meterOffset, meterLength, UTF_8);
+        Decoder series = series();
+        series.skip(series.getInt());
+        return series.getString();
     }
 
     public String source() {
-        return new String(array, sourceOffset, sourceLength, UTF_8);
+        return sourceKey().getString();
     }
 
     public String id() {

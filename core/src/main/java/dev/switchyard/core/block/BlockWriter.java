@@ -88,7 +88,7 @@ public final class BlockWriter {
     /** Null if the event is invalid, which it then marks. */
     private static @Nullable EventReader validNames(ScannedRun run, int event) {
         EventReader names = run.reread(event);
-        if (run.buckets[event] != ScannedRun.INVALID && names.hasValidNames()) {
+        if (names.hasValidNames() && run.buckets[event] != ScannedRun.INVALID) {
             return names;
         }
         run.buckets[event] = ScannedRun.INVALID;

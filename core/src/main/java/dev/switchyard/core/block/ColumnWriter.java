@@ -3,6 +3,7 @@ package dev.switchyard.core.block;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
 
 /**
  * Gathers the events of one block. Each event adds to every column once. Columns of numbers are {@link PackedNumbers}.
@@ -19,8 +20,8 @@ import dev.switchyard.protocol.Encoder;
  * </pre>
  */
 final class ColumnWriter {
-    static final int ABSENT = -1;
-    static final int WIDE = -2;
+    static final int ABSENT = EventFormat.ABSENT;
+    static final int WIDE = EventFormat.WIDE;
     static final int PACKED_ID = 0;
 
     /** About what an event's numbers take. */
@@ -106,7 +107,7 @@ final class ColumnWriter {
     }
 
     void addAmount(Amount amount) {
-        scales.add(scaleOf(amount));
+        scales.add(EventFormat.scaleOf(amount));
         digits.add(amount.isNarrow() ? amount.unscaled() : placeWide(amount));
     }
 
@@ -114,10 +115,6 @@ final class ColumnWriter {
         int place = wideAmounts.size();
         amount.write(wideAmounts);
         return place;
-    }
-
-    static int scaleOf(Amount amount) {
-        return !amount.isNarrow() ? WIDE : amount.isAbsent() ? ABSENT : amount.scale();
     }
 
     void addId(byte[] array, int offset, int length, boolean packed) {

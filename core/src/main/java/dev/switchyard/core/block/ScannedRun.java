@@ -61,8 +61,8 @@ public final class ScannedRun {
         starts[i] = event.offset();
         timesNanos[i] = event.timeNanos();
         storedIdLengths[i] = event.storedIdLength();
-        scales[i] = ColumnWriter.scaleOf(event.value());
-        digits[i] = event.value().unscaled();
+        scales[i] = event.scale();
+        digits[i] = event.digits();
         restOffsets[i] = event.restOffset();
         buckets[i] = event.hasValidValueAndRest() ? 0 : INVALID;
     }

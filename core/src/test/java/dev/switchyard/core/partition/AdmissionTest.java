@@ -10,6 +10,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
@@ -129,8 +130,14 @@ class AdmissionTest {
                 bytes[random.nextInt(bytes.length)] =
                         (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(-2, 2));
             }
-            Verdicts verdicts =
-                    judge(new Bytes(bytes, 0, random.nextInt(5) == 0 ? random.nextInt(bytes.length) : bytes.length));
+            Bytes damaged = new Bytes(bytes, 0, random.nextInt(5) == 0 ? random.nextInt(bytes.length) : bytes.length);
+            Verdicts verdicts = judge(damaged);
+            // The lists of refused events read the names of whatever was judged.
+            EventReader event = new EventReader(damaged);
+            for (int index = 0; index < verdicts.codes().length && event.next(); index++) {
+                assertThat(event.isValid() || verdicts.get(index) == Verdict.INVALID)
+                        .isTrue();
+            }
             outcomes.merge(verdicts.outcome(), 1, Integer::sum);
             for (byte code : verdicts.codes()) {
                 accepted += code == Verdict.ACCEPTED.code() ? 1 : 0;

@@ -5,6 +5,7 @@ import dev.switchyard.load.generate.Batch;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventWriter;
 
 /** Writes events in {@link EventFormat} for the Java client, with no object for each. One thread uses it. */
 final class BinaryEventWriter {
@@ -14,6 +15,7 @@ final class BinaryEventWriter {
     private final int decimals;
     private final byte[] series = new byte[MAX_NAMES_BYTES];
     private final Encoder out = new Encoder();
+    private final EventWriter head = new EventWriter();
     private final Amount amount = new Amount();
     private final EventBatch events = new EventBatch();
 
@@ -28,13 +30,13 @@ final class BinaryEventWriter {
         for (int event = 0; event < batch.size; event++) {
             int number = batch.series[event];
             int meters = names.population().meters();
-            int end = put(names.tenants(), number / meters, 0);
-            end = put(names.meters(), number % meters, end);
-            end = put(names.sources(), names.population().source(number, batch.idHigh[event]), end);
-            out.putFixed(batch.timeMs[event] * 1_000_000).putRaw(series, 0, end);
+            int seriesEnd = put(names.meters(), number % meters, put(names.tenants(), number / meters, 0));
+            int end = put(names.sources(), names.population().source(number, batch.idHigh[event]), seriesEnd);
+            head.begin(out, batch.timeMs[event] * 1_000_000).endSeries(out.size() + seriesEnd);
+            head.endSource(out.putRaw(series, 0, end).size());
             EventFormat.writeId(out, batch.idHigh[event], batch.idLow[event]);
-            amount.set(batch.units[event], decimals).write(out);
-            out.putVarint(0);
+            head.putValue(out, amount.set(batch.units[event], decimals));
+            head.end(out);
         }
         events.clear();
         return events.addEncoded(out.bytes());

@@ -6,6 +6,7 @@ import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventWriter;
 import java.time.DateTimeException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ final class EventDraft {
     final Text source = new Text();
     final Text id = new Text();
     final Text scratch = new Text();
+    final EventWriter head = new EventWriter();
     final Amount value = new Amount();
     /** The members of {@code rest} and of its {@code data}, each followed by a comma. */
     final Encoder attributes = new Encoder();

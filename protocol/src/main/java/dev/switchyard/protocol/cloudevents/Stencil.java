@@ -2,6 +2,7 @@ package dev.switchyard.protocol.cloudevents;
 
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -56,7 +57,7 @@ final class Stencil {
     boolean write(byte[] array, int[] starts, EventDraft draft, Encoder run) {
         int start = run.size();
         boolean valid = readTimeAndValue(array, starts, draft)
-                && writeIdentity(array, starts, run.putFixed(draft.timeNanos()))
+                && writeIdentity(array, starts, draft.head.begin(run, draft.timeNanos()), run)
                 && writeValueAndRest(array, starts, draft, run);
         if (!valid) {
             run.truncate(start);
@@ -64,30 +65,29 @@ final class Stencil {
         return valid;
     }
 
-    private boolean writeIdentity(byte[] array, int[] starts, Encoder run) {
+    private boolean writeIdentity(byte[] array, int[] starts, EventWriter head, Encoder run) {
         for (Span name : names) {
             int from = name.from(starts);
             int length = name.end(starts) - from;
             if (!EventDraft.isName(length)) {
                 return false;
             }
+            head.endSeries(run.size()); // The source comes last.
             run.putLength(length).putWords(array, from, length);
         }
+        head.endSource(run.size());
         int length = id.length(starts);
         EventFormat.writeId(run, array, id.from(starts), length);
         return EventDraft.isName(length);
     }
 
     private boolean writeValueAndRest(byte[] array, int[] starts, EventDraft draft, Encoder run) {
-        int restLength = restLength(starts);
-        draft.value.write(run);
-        run.putLength(restLength);
+        draft.head.putValue(run, draft.value);
         for (Piece piece : pieces) {
             run.putWords(piece.before.array, 0, piece.before.length);
             run.putRaw(array, piece.members.from(starts), piece.members.length(starts));
         }
-        run.putWords(closing.array, 0, closing.length);
-        return restLength <= EventFormat.MAX_REST_BYTES;
+        return draft.head.end(run.putWords(closing.array, 0, closing.length)) <= EventFormat.MAX_REST_BYTES;
     }
 
     private boolean readTimeAndValue(byte[] array, int[] starts, EventDraft draft) {
@@ -95,13 +95,5 @@ final class Stencil {
         return draft.readTime(time.point(draft.scratch, array, starts)) == null
                 && !EventFormat.isClamped(draft.timeNanos())
                 && (value == null || Decimals.read(value.point(draft.scratch, array, starts), draft.value) == null);
-    }
-
-    private int restLength(int[] starts) {
-        int length = closing.length;
-        for (Piece piece : pieces) {
-            length += piece.before.length + piece.members.length(starts);
-        }
-        return length;
     }
 }

@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -51,10 +50,15 @@ abstract class IngestFixture {
         Encoder run = new Encoder();
         for (int id = from; id < to; id++) {
             UsageEvent event = event(id);
-            run.putFixed(EventFormat.nanos(time.getEpochSecond(), 0));
-            Stream.of(event.tenant(), event.meter(), event.source(), event.id()).forEach(run::putString);
-            new Amount().set(id, 0).write(run);
-            run.putBytes(Bytes.EMPTY);
+            EventFormat.write(
+                    run,
+                    EventFormat.nanos(time.getEpochSecond(), 0),
+                    Bytes.utf8(event.tenant()),
+                    Bytes.utf8(event.meter()),
+                    Bytes.utf8(event.source()),
+                    Bytes.utf8(event.id()),
+                    new Amount().set(id, 0),
+                    Bytes.EMPTY);
         }
         return cluster.nodes.get(node).ingest.gateway().submit(run.bytes(), to - from);
     }

@@ -6,6 +6,7 @@ import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,14 +82,16 @@ class RefusalStoreTest {
         for (int id = from; id < to; id++) {
             byte[] rest = new byte[64];
             random.nextBytes(rest);
-            Encoder run = new Encoder()
-                    .putFixed(0)
-                    .putString("tenant")
-                    .putString("meter")
-                    .putString("source")
-                    .putString("id-" + id);
-            new Amount().write(run);
-            run.putBytes(Bytes.of(rest));
+            Encoder run = new Encoder();
+            EventFormat.write(
+                    run,
+                    0,
+                    Bytes.utf8("tenant"),
+                    Bytes.utf8("meter"),
+                    Bytes.utf8("source"),
+                    Bytes.utf8("id-" + id),
+                    new Amount(),
+                    Bytes.of(rest));
             refusals.add(new Refusal(from, Verdict.TOO_LATE.code(), "", false, run.bytes()));
         }
         return refusals;
