@@ -28,7 +28,7 @@ record LargeWindows(RocksDB db, ColumnFamilyHandle family, Options options, Path
             file.open(draft.toString());
             int number = 0;
             for (Page page = pages.next(); page != null; page = pages.next()) {
-                file.put(SealedKeys.page(window, page, ++number), page.rows().copy());
+                file.put(SealedKeys.page(window, page, ++number), page.wholeArray());
             }
             file.finish();
             db.ingestExternalFile(family, List.of(draft.toString()), moving);

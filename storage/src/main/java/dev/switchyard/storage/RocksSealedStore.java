@@ -220,7 +220,7 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
                     if (page.sorted()) {
                         number = 1 + (number < 0 ? lastNumber(window, page.bucket()) : number);
                     }
-                    batch.put(SealedKeys.page(window, page, number), page.rows().copy());
+                    batch.put(SealedKeys.page(window, page, number), page.wholeArray());
                     if (batch.getDataSize() > BATCH_BYTES) {
                         write(batch);
                         batch.clear();

@@ -27,6 +27,7 @@ public final class RowSums {
     private static final int IN_TABLE = -2;
 
     private final RowTable table = new RowTable();
+    private final Encoder written = new Encoder();
     private final RowState state = new RowState();
     private final Amount amount = new Amount();
 
@@ -36,7 +37,7 @@ public final class RowSums {
     private long[] entries = new long[16 * WORDS];
     private int end;
 
-    /** A new block that has each series once. */
+    /** A new block that has each series once, and fills its array. */
     public Bytes of(Bytes block) {
         int mask = 2 * Integer.highestOneBit(block.length() / LEAST_ROW_BYTES + 1) - 1;
         slots = slots.length > mask ? slots : new int[mask + 1];
@@ -44,16 +45,14 @@ public final class RowSums {
         end = 0;
         table.clear();
         RowReader first = new RowReader(block);
-        int bytes = 0;
         for (RowReader row = new RowReader(block); row.next(); ) {
             int entry = findOrAdd(row, mask);
-            if (entry < 0) {
-                bytes += row.end() - row.seriesOffset() + 1;
-            } else {
+if (entry >= 0) {
                 add(entry, first, row);
             }
         }
-        return write(block.array(), new Encoder(bytes + 16));
+written.truncate(0);
+return Bytes.of(write(block.array(), written).copy());
     }
 
     /** Negative if the row is its series' first. */

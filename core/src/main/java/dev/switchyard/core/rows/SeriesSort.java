@@ -15,6 +15,7 @@ final class SeriesSort {
     private static final int MOST_LETTERS = 6;
     private static final int DIGIT_BITS = 11;
     private static final int MOST_FOR_INSERTION = 8;
+    private static final int PREFETCH = 64;
     private static final int LEAST_FOR_RADIX = 1024;
     private static final long HIGH_BITS = 0x8080808080808080L;
     private static final long RANK_OFFSETS = 0x0101010101010101L * RowKey.rank((byte) 0);
@@ -30,6 +31,9 @@ final class SeriesSort {
     private final long[] order;
 
     private final ArrayDeque<Tie> ties = new ArrayDeque<>();
+
+/** Keeps the compiler from dropping the loads in {@link #prefetch}. */
+int touched;
 
     private SeriesSort(byte[] bytes, int[] starts, int size) {
         this.bytes = bytes;
@@ -67,7 +71,9 @@ final class SeriesSort {
         } else {
             sortByDigits(tie.from, tie.until);
         }
-        for (int from = tie.from, until = from + 1; from < tie.until; from = until++) {
+int loaded = tie.from;
+for (int from = tie.from, until = from + 1; from < tie.until; from = until++) {
+loaded = from + MOST_FOR_INSERTION < loaded ? loaded : prefetch(Math.max(from, loaded), tie.until);
             long key = order[from] >>> rowBits;
             while (until < tie.until && order[until] >>> rowBits == key) {
                 until++;
@@ -83,6 +89,18 @@ final class SeriesSort {
             }
         }
     }
+
+/** Loads that do not depend on each other overlap, while comparing would wait for memory at each row. Returns its end. */
+private int prefetch(int from, int until) {
+int end = Math.min(until, from + PREFETCH);
+int sum = 0;
+for (int i = from; i < end; i++) {
+ int start = starts[rowAt(i)];
+ sum += bytes[start] + bytes[Math.min(bytes.length - 1, start + 2 * Long.BYTES)];
+}
+touched = sum;
+return end;
+}
 
     /** @param tenantDepth how many letters the tenants share; negative if they are equal */
     private void insert(int from, int until, int tenantDepth) {

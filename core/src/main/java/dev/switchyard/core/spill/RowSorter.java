@@ -1,5 +1,6 @@
 package dev.switchyard.core.spill;
 
+import org.jspecify.annotations.Nullable;
 import dev.switchyard.core.rows.RowSums;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -22,6 +23,10 @@ public final class RowSorter implements AutoCloseable {
     private final Map<Integer, Encoder> buffered = new TreeMap<>();
     private final Set<Integer> summed = new HashSet<>();
     private final List<FileRun> runs = new ArrayList<>();
+
+/** A buffer that has been written out. It is still in the processor's cache, as a new one would not be. */
+private @Nullable Encoder spare;
+
     private long bufferedBytes;
     private int mergedRuns;
 
@@ -45,7 +50,7 @@ public final class RowSorter implements AutoCloseable {
         Page.pieces(block, BUFFER_BYTES / 2).forEach(piece -> {
             buffered.computeIfAbsent(
                             group,
-                            first -> new Encoder(runs.isEmpty() || !buffered.isEmpty() ? 0 : BUFFER_BYTES + Page.BYTES))
+                            first -> takeSpare())
                     .putRaw(piece);
             bufferedBytes += GROUP_BYTES + piece.length();
             if (spills && bufferedBytes >= BUFFER_BYTES) {
@@ -54,8 +59,16 @@ public final class RowSorter implements AutoCloseable {
         });
     }
 
+private Encoder takeSpare() {
+Encoder taken = spare == null ? new Encoder(0) : spare;
+spare = null;
+taken.truncate(0);
+return taken;
+}
+
     private void spill() {
         runs.add(write(sortBuffer()));
+spare = buffered.values().iterator().next();
         buffered.clear();
         bufferedBytes = 0;
         List<FileRun> small = runs.subList(mergedRuns, runs.size());
@@ -94,6 +107,7 @@ public final class RowSorter implements AutoCloseable {
         if (!buffered.isEmpty()) {
             spill();
         }
+spare = null;
         return PageMerge.of(runs.stream().map(FileRun::everyPage).toList());
     }
 
@@ -115,6 +129,7 @@ public final class RowSorter implements AutoCloseable {
         runs.forEach(FileRun::delete);
         runs.clear();
         mergedRuns = 0;
+spare = null;
         buffered.clear();
         bufferedBytes = 0;
     }

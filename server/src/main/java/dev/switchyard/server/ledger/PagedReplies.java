@@ -26,11 +26,17 @@ final class PagedReplies {
     private static final int MOST_OPEN = 128;
     private static final long PATIENCE_S = 10;
 
-    private static final class Answer {
-        final Source<Bytes> items;
-        final long beganMs = Loop.nowMs();
+@FunctionalInterface
+interface Item {
+void addTo(Encoder page);
+}
 
-        Answer(Source<Bytes> items) {
+    private static final class Answer {
+        final Source<Item> items;
+        final long beganMs = Loop.nowMs();
+boolean isLong;
+
+        Answer(Source<Item> items) {
             this.items = items;
         }
     }
@@ -44,7 +50,7 @@ final class PagedReplies {
         return open.isEmpty() ? Loop.nowMs() : open.iterator().next().beganMs;
     }
 
-    Bytes page(Source<Bytes> items, boolean moreWanted) {
+    Bytes page(Source<Item> items, boolean moreWanted) {
         Answer answer = new Answer(items);
         synchronized (this) {
             open.add(answer);
@@ -55,10 +61,12 @@ final class PagedReplies {
     private Bytes page(Answer answer, boolean moreWanted) {
         boolean goesOn = false;
         try {
-            Encoder out = new Encoder(1024).putFixed(LAST);
-            for (Bytes item = answer.items.next(); item != null; item = answer.items.next()) {
-                if (out.putRaw(item).size() > RowSink.PAGE_BYTES - RowSink.PAGE_BYTES / 16) {
-                    goesOn = moreWanted;
+            Encoder out = new Encoder(answer.isLong ? RowSink.PAGE_BYTES : 1024).putFixed(LAST);
+            for (Item item = answer.items.next(); item != null; item = answer.items.next()) {
+                item.addTo(out);
+if (out.size() > RowSink.PAGE_BYTES - RowSink.PAGE_BYTES / 12) {
+answer.isLong = true;
+goesOn = moreWanted;
                     return goesOn
                             ? withTicket(out, keep(answer))
                             : new Encoder().putFixed(CUT).bytes();

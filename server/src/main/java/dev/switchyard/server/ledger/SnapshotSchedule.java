@@ -8,10 +8,10 @@ import java.util.function.DoubleSupplier;
  * costs time, and a follower that misses a trimmed entry has to copy all of history.
  */
 final class SnapshotSchedule {
-    private static final long LEAST_BYTES = 16L << 20;
+    private static final long LEAST_BYTES = 256L << 20;
     private static final long MOST_BYTES = 512L << 20;
     /** Even the smallest entry takes as long to replay as this many bytes of rows. A sharded ledger's root has only those. */
-    private static final int LEAST_ENTRY_BYTES = 16 << 10;
+    private static final int LEAST_ENTRY_BYTES = 128 << 10;
 
     private static final long MOST_S = 600;
 

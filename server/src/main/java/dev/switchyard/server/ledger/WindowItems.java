@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.server.ledger.PagedReplies.Item;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowScan;
 import dev.switchyard.core.spill.Page;
@@ -36,7 +37,7 @@ final class WindowItems {
      *
      * @param owners one for each window, or none at all
      */
-    static Source<Bytes> of(List<Optional<Epoch>> owners, List<Supplier<WindowScan>> windows) {
+    static Source<Item> of(List<Optional<Epoch>> owners, List<Supplier<WindowScan>> windows) {
         return Source.<Integer>of(IntStream.range(0, windows.size()).boxed().toList())
                 .flatMap(i -> {
                     Encoder head = new Encoder();
@@ -45,18 +46,15 @@ final class WindowItems {
                     }
                     WindowScan scan = windows.get(i).get();
                     scan.head().write(head.putByte(HEAD));
-                    return Source.<Bytes>of(List.of(head.bytes()))
+                    return Source.<Item>of(List.of(page -> page.putRaw(head.bytes())))
                             .then(() -> scan.blocks().flatMap(WindowItems::items));
                 });
     }
 
     /** History from before 0.3.0 has blocks of any size. */
-    private static Source<Bytes> items(Bytes block) {
-        Source<Bytes> pieces =
-                block.length() > 2 * Page.BYTES ? Page.cut(block, Page.BYTES) : Source.of(List.of(block));
-        return pieces.map(piece ->
-                new Encoder(piece.length() + 16).putByte(BLOCK).putBytes(piece).bytes());
-    }
+private static Source<Item> items(Bytes block) {
+return Page.pieces(block, 2 * Page.BYTES).map(piece -> page -> page.putByte(BLOCK).putBytes(piece));
+}
 
     void read(Decoder in) {
         while (in.hasMore()) {

@@ -31,6 +31,11 @@ final class JsonParts {
     private final SerializerProvider serializers = Response.MAPPER.getSerializerProviderInstance();
     private final JsonGenerator json;
 
+/** New memory for each part would cost a third as much as spelling its rows. */
+private final Encoder[] parts = {new Encoder(0), new Encoder(0)};
+
+private int taken;
+
     private final class Appender extends OutputStream {
         @Override
         public void write(int one) {
@@ -51,6 +56,7 @@ final class JsonParts {
         }
     }
 
+    /** A part is overwritten by the next but one. */
     Source<Bytes> parts(Source<Step> steps) {
         return () -> {
             try {
@@ -69,7 +75,9 @@ final class JsonParts {
     }
 
     private Bytes take() {
-        Bytes part = Bytes.of(buffer.bytes().copy());
+Encoder reused = parts[taken++ % parts.length];
+reused.truncate(0);
+Bytes part = reused.putRaw(buffer.bytes()).bytes();
         buffer.truncate(0);
         return part;
     }

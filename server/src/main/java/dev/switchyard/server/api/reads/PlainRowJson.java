@@ -1,5 +1,7 @@
 package dev.switchyard.server.api.reads;
 
+import org.jspecify.annotations.Nullable;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
@@ -32,17 +34,21 @@ final class PlainRowJson {
     private static final Bytes BUCKET = padded("\",\"bucket\":");
     private static final Bytes SUM = padded(",\"sum\":\"");
     private static final Bytes WITHOUT_VALUE = padded("\",\"without_value\":");
+private static final Bytes ALL_WITH_VALUE = padded("\",\"without_value\":0");
 
     private final Encoder out;
     private final IntFunction<String> ownerOfBucket;
 
     private final Map<String, Bytes> owners = new HashMap<>();
 
-    // Of the last row.
-    private Bytes tenant = Bytes.EMPTY;
-    private int bucket = -1;
-    private String owner = "";
-    private Bytes ownerAndCount = Bytes.EMPTY;
+/** By bucket, once a reply has had two tenants. */
+private @Nullable Bytes[] knownOwners = {};
+
+// Of the last row.
+private Bytes tenant = Bytes.EMPTY;
+private boolean tenantIsPlain;
+private int bucket = -1;
+private Bytes ownerAndCount = Bytes.EMPTY;
 
     /** @param ownerOfBucket gives versions' names, which need no escapes */
     PlainRowJson(Encoder out, IntFunction<String> ownerOfBucket) {
@@ -55,12 +61,13 @@ final class PlainRowJson {
         return padded.putUtf8(text).bytes();
     }
 
-    static boolean spells(RowReader row) {
-        return row.isPlain()
-                && row.sum().isNarrow()
-                && needsNoEscape(row.tenantBytes())
-                && needsNoEscape(row.keyBytes());
-    }
+/** Call it before {@link #write}. */
+boolean spells(RowReader row) {
+if (bucket < 0 || !row.isOf(tenant)) {
+ beginTenant(row);
+}
+return tenantIsPlain && row.isPlain() && row.sum().isNarrow() && needsNoEscape(row.keyBytes());
+}
 
     private static boolean needsNoEscape(Bytes name) {
         byte[] bytes = name.array();
@@ -84,9 +91,6 @@ final class PlainRowJson {
     }
 
     void write(RowReader row) {
-        if (bucket < 0 || !row.isOf(tenant)) {
-            beginTenant(row);
-        }
         Bytes meter = row.keyBytes();
         Amount sum = row.sum();
         int at = out.size();
@@ -96,20 +100,24 @@ final class PlainRowJson {
         at = putWhole(bucket, to, put(BUCKET, to, at));
         at = putWhole(row.count(), to, put(ownerAndCount, to, at));
         at = putDecimal(sum.unscaled(), sum.scale(), to, put(SUM, to, at));
-        at = putWhole(row.withoutValue(), to, put(WITHOUT_VALUE, to, at));
+at = row.withoutValue() == 0 ? put(ALL_WITH_VALUE, to, at) : putWhole(row.withoutValue(), to, put(WITHOUT_VALUE, to, at));
         to[at] = '}';
         out.truncate(at + 1);
     }
 
-    private void beginTenant(RowReader row) {
-        tenant = row.tenantBytes();
-        bucket = row.bucket();
-        String name = ownerOfBucket.apply(bucket);
-        if (!name.equals(owner)) {
-            owner = name;
-            ownerAndCount = owners.computeIfAbsent(name, first -> padded(",\"owner\":\"" + name + "\",\"count\":"));
-        }
-    }
+private void beginTenant(RowReader row) {
+if (bucket >= 0 && knownOwners.length == 0) {
+ knownOwners = new Bytes[Partitioner.BUCKETS];
+}
+tenant = row.tenantBytes();
+tenantIsPlain = needsNoEscape(tenant);
+bucket = row.bucket();
+Bytes known = knownOwners.length == 0 ? null : knownOwners[bucket];
+ownerAndCount = known != null ? known : owners.computeIfAbsent(ownerOfBucket.apply(bucket), name -> padded(",\"owner\":\"" + name + "\",\"count\":"));
+if (knownOwners.length > 0) {
+ knownOwners[bucket] = ownerAndCount;
+}
+}
 
     private static int put(Bytes text, byte[] to, int at) {
         byte[] from = text.array();

@@ -159,7 +159,7 @@ public final class RowReads implements AutoCloseable {
         if (second == null) {
             return CompletableFuture.completedFuture(Response.of(200, query.contentType(), first));
         }
-        long heldBytes = 3L * first.length()
+        long heldBytes = 6L * first.length()
                 + (long) WINDOW_BYTES * windows.size()
                 + sorter.memoryBytes()
                 + sorter.fileBytes() / FILE_BYTES_PER_BYTE;

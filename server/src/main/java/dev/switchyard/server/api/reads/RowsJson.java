@@ -47,7 +47,7 @@ final class RowsJson {
     }
 
     void add(RowReader row) throws IOException {
-        if (PlainRowJson.spells(row)) {
+        if (plain.spells(row)) {
             beginDirect();
             plain.write(row);
             return;
