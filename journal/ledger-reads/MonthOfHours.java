@@ -1,6 +1,6 @@
 import dev.switchyard.core.backup.*;
 import dev.switchyard.core.control.Retention;
-import dev.switchyard.core.ledger.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.*;
 import dev.switchyard.protocol.*;
 import java.io.*;

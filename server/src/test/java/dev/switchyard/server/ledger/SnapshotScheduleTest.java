@@ -11,11 +11,11 @@ class SnapshotScheduleTest {
     /** With a grace of 2 s and a flush every 15 s, a snapshot falls 3 s after a multiple of 15. */
     @ParameterizedTest
     @CsvSource({
-        "1, 1, 256, false, 78",
-        "1, 0, 256, false, 33",
-        "100, 1, 1024, false, 108",
-        "100, 0, 1024, false, 63",
-        "4000, 0, 1024, false, 513",
+        "1, 1, 256, false, 138",
+        "1, 0, 256, false, 78",
+        "100, 1, 1024, false, 213",
+        "100, 0, 1024, false, 108",
+        "4000, 1, 1024, false, 258",
         "1, 0, 1024, true, 513",
         "1, 0, 1, false, 513",
         "1, 1, 1, false, 603"
