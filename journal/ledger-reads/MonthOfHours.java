@@ -1,5 +1,5 @@
 import dev.switchyard.core.backup.*;
-import dev.switchyard.core.control.Retention;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.*;
 import dev.switchyard.protocol.*;

@@ -47,12 +47,12 @@ public final class RowSums {
         RowReader first = new RowReader(block);
         for (RowReader row = new RowReader(block); row.next(); ) {
             int entry = findOrAdd(row, mask);
-if (entry >= 0) {
+            if (entry >= 0) {
                 add(entry, first, row);
             }
         }
-written.truncate(0);
-return Bytes.of(write(block.array(), written).copy());
+        written.truncate(0);
+        return Bytes.of(write(block.array(), written).copy());
     }
 
     /** Negative if the row is its series' first. */

@@ -32,8 +32,8 @@ final class SeriesSort {
 
     private final ArrayDeque<Tie> ties = new ArrayDeque<>();
 
-/** Keeps the compiler from dropping the loads in {@link #prefetch}. */
-int touched;
+    /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
+    int touched;
 
     private SeriesSort(byte[] bytes, int[] starts, int size) {
         this.bytes = bytes;
@@ -71,9 +71,9 @@ int touched;
         } else {
             sortByDigits(tie.from, tie.until);
         }
-int loaded = tie.from;
-for (int from = tie.from, until = from + 1; from < tie.until; from = until++) {
-loaded = from + MOST_FOR_INSERTION < loaded ? loaded : prefetch(Math.max(from, loaded), tie.until);
+        int loaded = tie.from;
+        for (int from = tie.from, until = from + 1; from < tie.until; from = until++) {
+            loaded = from + MOST_FOR_INSERTION < loaded ? loaded : prefetch(Math.max(from, loaded), tie.until);
             long key = order[from] >>> rowBits;
             while (until < tie.until && order[until] >>> rowBits == key) {
                 until++;
@@ -90,17 +90,17 @@ loaded = from + MOST_FOR_INSERTION < loaded ? loaded : prefetch(Math.max(from, l
         }
     }
 
-/** Loads that do not depend on each other overlap, while comparing would wait for memory at each row. Returns its end. */
-private int prefetch(int from, int until) {
-int end = Math.min(until, from + PREFETCH);
-int sum = 0;
-for (int i = from; i < end; i++) {
- int start = starts[rowAt(i)];
- sum += bytes[start] + bytes[Math.min(bytes.length - 1, start + 2 * Long.BYTES)];
-}
-touched = sum;
-return end;
-}
+    /** Loads that do not depend on each other overlap, while comparing would wait for memory at each row. Returns its end. */
+    private int prefetch(int from, int until) {
+        int end = Math.min(until, from + PREFETCH);
+        int sum = 0;
+        for (int i = from; i < end; i++) {
+            int start = starts[rowAt(i)];
+            sum += bytes[start] + bytes[Math.min(bytes.length - 1, start + 2 * Long.BYTES)];
+        }
+        touched = sum;
+        return end;
+    }
 
     /** @param tenantDepth how many letters the tenants share; negative if they are equal */
     private void insert(int from, int until, int tenantDepth) {

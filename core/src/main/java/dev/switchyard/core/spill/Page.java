@@ -51,10 +51,10 @@ public record Page(int bucket, Bytes rows, boolean sorted) {
         return true;
     }
 
-/** For a library that takes no offset. It copies only if it must. */
-public byte[] wholeArray() {
-return rows.length() == rows.array().length ? rows.array() : rows.copy();
-}
+    /** For a library that takes no offset. It copies only if it must. */
+    public byte[] wholeArray() {
+        return rows.length() == rows.array().length ? rows.array() : rows.copy();
+    }
 
     /** The next pages, until they hold so many bytes or there are no more. */
     public static List<Page> take(Source<Page> pages, int bytes) {

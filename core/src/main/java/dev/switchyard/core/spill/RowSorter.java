@@ -1,6 +1,5 @@
 package dev.switchyard.core.spill;
 
-import org.jspecify.annotations.Nullable;
 import dev.switchyard.core.rows.RowSums;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Adds up and sorts any number of rows in a few megabytes. Each row is in a numbered group, which stands for its bucket. */
 public final class RowSorter implements AutoCloseable {
@@ -24,8 +24,8 @@ public final class RowSorter implements AutoCloseable {
     private final Set<Integer> summed = new HashSet<>();
     private final List<FileRun> runs = new ArrayList<>();
 
-/** A buffer that has been written out. It is still in the processor's cache, as a new one would not be. */
-private @Nullable Encoder spare;
+    /** A buffer that has been written out. It is still in the processor's cache, as a new one would not be. */
+    private @Nullable Encoder spare;
 
     private long bufferedBytes;
     private int mergedRuns;
@@ -48,10 +48,7 @@ private @Nullable Encoder spare;
     /** Quicker, for a group that gets each series only once. */
     public void addUnique(int group, Bytes block) {
         Page.pieces(block, BUFFER_BYTES / 2).forEach(piece -> {
-            buffered.computeIfAbsent(
-                            group,
-                            first -> takeSpare())
-                    .putRaw(piece);
+            buffered.computeIfAbsent(group, first -> takeSpare()).putRaw(piece);
             bufferedBytes += GROUP_BYTES + piece.length();
             if (spills && bufferedBytes >= BUFFER_BYTES) {
                 spill();
@@ -59,16 +56,16 @@ private @Nullable Encoder spare;
         });
     }
 
-private Encoder takeSpare() {
-Encoder taken = spare == null ? new Encoder(0) : spare;
-spare = null;
-taken.truncate(0);
-return taken;
-}
+    private Encoder takeSpare() {
+        Encoder taken = spare == null ? new Encoder(0) : spare;
+        spare = null;
+        taken.truncate(0);
+        return taken;
+    }
 
     private void spill() {
         runs.add(write(sortBuffer()));
-spare = buffered.values().iterator().next();
+        spare = buffered.values().iterator().next();
         buffered.clear();
         bufferedBytes = 0;
         List<FileRun> small = runs.subList(mergedRuns, runs.size());
@@ -107,7 +104,7 @@ spare = buffered.values().iterator().next();
         if (!buffered.isEmpty()) {
             spill();
         }
-spare = null;
+        spare = null;
         return PageMerge.of(runs.stream().map(FileRun::everyPage).toList());
     }
 
@@ -129,7 +126,7 @@ spare = null;
         runs.forEach(FileRun::delete);
         runs.clear();
         mergedRuns = 0;
-spare = null;
+        spare = null;
         buffered.clear();
         bufferedBytes = 0;
     }

@@ -26,15 +26,15 @@ final class PagedReplies {
     private static final int MOST_OPEN = 128;
     private static final long PATIENCE_S = 10;
 
-@FunctionalInterface
-interface Item {
-void addTo(Encoder page);
-}
+    @FunctionalInterface
+    interface Item {
+        void addTo(Encoder page);
+    }
 
     private static final class Answer {
         final Source<Item> items;
         final long beganMs = Loop.nowMs();
-boolean isLong;
+        boolean isLong;
 
         Answer(Source<Item> items) {
             this.items = items;
@@ -64,9 +64,9 @@ boolean isLong;
             Encoder out = new Encoder(answer.isLong ? RowSink.PAGE_BYTES : 1024).putFixed(LAST);
             for (Item item = answer.items.next(); item != null; item = answer.items.next()) {
                 item.addTo(out);
-if (out.size() > RowSink.PAGE_BYTES - RowSink.PAGE_BYTES / 12) {
-answer.isLong = true;
-goesOn = moreWanted;
+                if (out.size() > RowSink.PAGE_BYTES - RowSink.PAGE_BYTES / 12) {
+                    answer.isLong = true;
+                    goesOn = moreWanted;
                     return goesOn
                             ? withTicket(out, keep(answer))
                             : new Encoder().putFixed(CUT).bytes();

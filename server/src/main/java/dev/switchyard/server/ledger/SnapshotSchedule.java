@@ -9,7 +9,7 @@ import java.util.function.DoubleSupplier;
  */
 final class SnapshotSchedule {
     private static final long LEAST_BYTES = 32L << 20;
-private static final long MOST_REPLAYED_BYTES = 256L << 20;
+    private static final long MOST_REPLAYED_BYTES = 256L << 20;
     private static final long MOST_BYTES = 512L << 20;
     /** Even the smallest entry takes as long to replay as this many bytes of rows. A sharded ledger's root has only those. */
     private static final int LEAST_ENTRY_BYTES = 32 << 10;
@@ -34,7 +34,8 @@ private static final long MOST_REPLAYED_BYTES = 256L << 20;
         logBytes = 0;
         replayBytes = 0;
         lastAtS = timeS;
-        wantedBytes = (long) (Math.min(MOST_REPLAYED_BYTES, Math.max(LEAST_BYTES, 2 * stateBytes)) * (1 + lots.getAsDouble()) / 2);
+        wantedBytes = (long)
+                (Math.min(MOST_REPLAYED_BYTES, Math.max(LEAST_BYTES, 2 * stateBytes)) * (1 + lots.getAsDouble()) / 2);
     }
 
     boolean isDueAfter(int entryBytes, long timeS, boolean memberBehind) {

@@ -1,6 +1,5 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.server.ledger.PagedReplies.Item;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowScan;
 import dev.switchyard.core.spill.Page;
@@ -9,6 +8,7 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.server.ledger.PagedReplies.Item;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -52,9 +52,10 @@ final class WindowItems {
     }
 
     /** History from before 0.3.0 has blocks of any size. */
-private static Source<Item> items(Bytes block) {
-return Page.pieces(block, 2 * Page.BYTES).map(piece -> page -> page.putByte(BLOCK).putBytes(piece));
-}
+    private static Source<Item> items(Bytes block) {
+        return Page.pieces(block, 2 * Page.BYTES)
+                .map(piece -> page -> page.putByte(BLOCK).putBytes(piece));
+    }
 
     void read(Decoder in) {
         while (in.hasMore()) {

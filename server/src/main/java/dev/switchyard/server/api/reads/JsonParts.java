@@ -31,10 +31,10 @@ final class JsonParts {
     private final SerializerProvider serializers = Response.MAPPER.getSerializerProviderInstance();
     private final JsonGenerator json;
 
-/** New memory for each part would cost a third as much as spelling its rows. */
-private final Encoder[] parts = {new Encoder(0), new Encoder(0)};
+    /** New memory for each part would cost a third as much as spelling its rows. */
+    private final Encoder[] parts = {new Encoder(0), new Encoder(0)};
 
-private int taken;
+    private int taken;
 
     private final class Appender extends OutputStream {
         @Override
@@ -75,9 +75,9 @@ private int taken;
     }
 
     private Bytes take() {
-Encoder reused = parts[taken++ % parts.length];
-reused.truncate(0);
-Bytes part = reused.putRaw(buffer.bytes()).bytes();
+        Encoder reused = parts[taken++ % parts.length];
+        reused.truncate(0);
+        Bytes part = reused.putRaw(buffer.bytes()).bytes();
         buffer.truncate(0);
         return part;
     }

@@ -1,17 +1,17 @@
 package dev.switchyard.server.api.reads;
 
-import org.jspecify.annotations.Nullable;
-import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Partitioner;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spells the usual row as {@link RowsJson} would, many times faster than a generator: a reply may have millions. It
@@ -34,21 +34,21 @@ final class PlainRowJson {
     private static final Bytes BUCKET = padded("\",\"bucket\":");
     private static final Bytes SUM = padded(",\"sum\":\"");
     private static final Bytes WITHOUT_VALUE = padded("\",\"without_value\":");
-private static final Bytes ALL_WITH_VALUE = padded("\",\"without_value\":0");
+    private static final Bytes ALL_WITH_VALUE = padded("\",\"without_value\":0");
 
     private final Encoder out;
     private final IntFunction<String> ownerOfBucket;
 
     private final Map<String, Bytes> owners = new HashMap<>();
 
-/** By bucket, once a reply has had two tenants. */
-private @Nullable Bytes[] knownOwners = {};
+    /** By bucket, once a reply has had two tenants. */
+    private @Nullable Bytes[] knownOwners = {};
 
-// Of the last row.
-private Bytes tenant = Bytes.EMPTY;
-private boolean tenantIsPlain;
-private int bucket = -1;
-private Bytes ownerAndCount = Bytes.EMPTY;
+    // Of the last row.
+    private Bytes tenant = Bytes.EMPTY;
+    private boolean tenantIsPlain;
+    private int bucket = -1;
+    private Bytes ownerAndCount = Bytes.EMPTY;
 
     /** @param ownerOfBucket gives versions' names, which need no escapes */
     PlainRowJson(Encoder out, IntFunction<String> ownerOfBucket) {
@@ -61,13 +61,13 @@ private Bytes ownerAndCount = Bytes.EMPTY;
         return padded.putUtf8(text).bytes();
     }
 
-/** Call it before {@link #write}. */
-boolean spells(RowReader row) {
-if (bucket < 0 || !row.isOf(tenant)) {
- beginTenant(row);
-}
-return tenantIsPlain && row.isPlain() && row.sum().isNarrow() && needsNoEscape(row.keyBytes());
-}
+    /** Call it before {@link #write}. */
+    boolean spells(RowReader row) {
+        if (bucket < 0 || !row.isOf(tenant)) {
+            beginTenant(row);
+        }
+        return tenantIsPlain && row.isPlain() && row.sum().isNarrow() && needsNoEscape(row.keyBytes());
+    }
 
     private static boolean needsNoEscape(Bytes name) {
         byte[] bytes = name.array();
@@ -100,24 +100,29 @@ return tenantIsPlain && row.isPlain() && row.sum().isNarrow() && needsNoEscape(r
         at = putWhole(bucket, to, put(BUCKET, to, at));
         at = putWhole(row.count(), to, put(ownerAndCount, to, at));
         at = putDecimal(sum.unscaled(), sum.scale(), to, put(SUM, to, at));
-at = row.withoutValue() == 0 ? put(ALL_WITH_VALUE, to, at) : putWhole(row.withoutValue(), to, put(WITHOUT_VALUE, to, at));
+        at = row.withoutValue() == 0
+                ? put(ALL_WITH_VALUE, to, at)
+                : putWhole(row.withoutValue(), to, put(WITHOUT_VALUE, to, at));
         to[at] = '}';
         out.truncate(at + 1);
     }
 
-private void beginTenant(RowReader row) {
-if (bucket >= 0 && knownOwners.length == 0) {
- knownOwners = new Bytes[Partitioner.BUCKETS];
-}
-tenant = row.tenantBytes();
-tenantIsPlain = needsNoEscape(tenant);
-bucket = row.bucket();
-Bytes known = knownOwners.length == 0 ? null : knownOwners[bucket];
-ownerAndCount = known != null ? known : owners.computeIfAbsent(ownerOfBucket.apply(bucket), name -> padded(",\"owner\":\"" + name + "\",\"count\":"));
-if (knownOwners.length > 0) {
- knownOwners[bucket] = ownerAndCount;
-}
-}
+    private void beginTenant(RowReader row) {
+        if (bucket >= 0 && knownOwners.length == 0) {
+            knownOwners = new Bytes[Partitioner.BUCKETS];
+        }
+        tenant = row.tenantBytes();
+        tenantIsPlain = needsNoEscape(tenant);
+        bucket = row.bucket();
+        Bytes known = knownOwners.length == 0 ? null : knownOwners[bucket];
+        ownerAndCount = known != null
+                ? known
+                : owners.computeIfAbsent(
+                        ownerOfBucket.apply(bucket), name -> padded(",\"owner\":\"" + name + "\",\"count\":"));
+        if (knownOwners.length > 0) {
+            knownOwners[bucket] = ownerAndCount;
+        }
+    }
 
     private static int put(Bytes text, byte[] to, int at) {
         byte[] from = text.array();
