@@ -1,5 +1,6 @@
 package dev.switchyard.server.control;
 
+import java.util.concurrent.ScheduledFuture;
 import dev.switchyard.core.control.balance.ReplicaInstruction;
 import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.cluster.Member;
@@ -51,6 +52,7 @@ final class Poller implements AutoCloseable {
     private @Nullable String objection;
     private volatile long heardMs = -LATE_MS;
     private volatile Set<String> fullNodes = Set.of();
+    private @Nullable ScheduledFuture<?> nextPulse;
     private long searchAtMs;
     private long peekAtMs;
 
@@ -63,7 +65,7 @@ final class Poller implements AutoCloseable {
     }
 
     void start() {
-        loop.scheduleWithFixedDelay(this::pulse, 0, PULSE_MS, TimeUnit.MILLISECONDS);
+        loop.execute(() -> pulseIn(0));
     }
 
     /** For how long no tick has come from a leader. */
@@ -97,7 +99,16 @@ final class Poller implements AutoCloseable {
         loop.shutdownNow();
     }
 
+    private void pulseIn(long delayMs) {
+        if (nextPulse != null) {
+            nextPulse.cancel(false);
+        }
+        nextPulse = loop.schedule(this::pulse, delayMs, TimeUnit.MILLISECONDS);
+    }
+
     private void pulse() {
+        // While ticks come, there is nothing to do before the next one is late.
+        pulseIn(leader == null ? PULSE_MS : Math.max(PULSE_MS, LATE_MS - quietMs()));
         long nowMs = Loops.nowMs();
         Roster roster = copy.get().roster();
         if ((leader == null || quietMs() >= LATE_MS) && nowMs >= searchAtMs) {
@@ -160,6 +171,7 @@ final class Poller implements AutoCloseable {
     private void failed(String address, RpcException failure) {
         if (address.equals(leader)) {
             leader = null;
+            pulseIn(PULSE_MS / 2);
         }
         if (failure.kind() == RpcException.Kind.DENIED && !Objects.equals(objection, failure.getMessage())) {
             objection = failure.getMessage();

@@ -3,7 +3,6 @@ package dev.switchyard.server.control;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a node's {@link Heartbeat} says of its machine. */
@@ -14,22 +13,4 @@ public record Vitals(
         Heartbeat.Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
-        @Nullable Instant certificateExpires) {
-    public Vitals(
-            boolean diskLow,
-            Heartbeat.Memory memory,
-            Heartbeat.Remembered remembered,
-            Heartbeat.Strain strain,
-            boolean warmingUp,
-            List<String> limitsReached,
-            @Nullable Instant certificateExpires) {
-        this(
-                new Heartbeat.Disk(diskLow, Long.MAX_VALUE, 0, Map.of()),
-                memory,
-                remembered,
-                strain,
-                warmingUp,
-                limitsReached,
-                certificateExpires);
-    }
-}
+        @Nullable Instant certificateExpires) {}

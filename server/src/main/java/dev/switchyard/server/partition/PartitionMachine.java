@@ -1,5 +1,6 @@
 package dev.switchyard.server.partition;
 
+import java.util.function.BooleanSupplier;
 import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Inheritance;
@@ -167,11 +168,13 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     private void warmUpIfDue(Open current, Bytes applied) {
-        if (node.warmUp().isDue()
-                && current.state.canRehearse()
-                && current.identities.isLoaded()
-                && replica.status().current()) {
-            node.warmUp().start(current.state.rehearse(partition, applied), loop, () -> current.equals(open));
+        boolean due = node.warmUp().isDue() || node.workerWarmUp().isDue();
+        if (due && current.state.canRehearse() && current.identities.isLoaded() && replica.status().current()) {
+            BooleanSupplier stillOpen = () -> current.equals(open);
+            if (node.warmUp().isDue()) {
+                node.warmUp().start(current.state.rehearse(partition, applied), loop, stillOpen);
+            }
+            node.workerWarmUp().start(source(current), node.settings().flushS(), stillOpen);
         }
     }
 

@@ -77,6 +77,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             LongMemory longMemory,
             AtomicInteger leading,
             WarmUp warmUp,
+            WorkerWarmUp workerWarmUp,
             ParkingRoom parking) {
         Cadence cadence(int partition) {
             long lingerMs = Math.max(LEAST_LINGER_MS, Math.min(MOST_LINGER_MS, leading.get() * 1000L / ENTRIES_PER_S));
@@ -117,6 +118,9 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         Charter charter = config.charter();
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
         TimelineFeed timeline = new TimelineFeed(config.self().name(), wall);
+        AtomicInteger leading = new AtomicInteger();
+        WorkerWarmUp workerWarmUp = new WorkerWarmUp(workers, link, () -> leading.get() > 0);
+        warmUp.include(workerWarmUp::isRunning);
         shared = new Shared(
                 config.self().name(),
                 charter.settings(),
@@ -131,8 +135,9 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 background,
                 syncer,
                 new LongMemory(charter, timeline::get, maxHeldBytes / 4),
-                new AtomicInteger(),
+                leading,
                 warmUp,
+                workerWarmUp,
                 Parking.room(memory, machines.values()));
         loops = IntStream.range(0, LOOPS).mapToObj(i -> new Loop("partitions")).toList();
     }
@@ -159,6 +164,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     }
 
     public void timelineChanged() {
+        shared.workerWarmUp.look();
         shared.timeline.update(shared.link.timeline(), () -> machines.values().forEach(PartitionMachine::wake));
     }
 

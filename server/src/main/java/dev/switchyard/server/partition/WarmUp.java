@@ -15,13 +15,19 @@ public final class WarmUp {
 
     private final AtomicBoolean due = new AtomicBoolean(true);
     private volatile boolean running;
+    private volatile BooleanSupplier other = () -> false;
+
+    /** The node also counts as warming up while this holds. */
+    void include(BooleanSupplier otherPart) {
+        other = otherPart;
+    }
 
     boolean isDue() {
         return due.get();
     }
 
     public boolean isRunning() {
-        return running;
+        return running || other.getAsBoolean();
     }
 
     /** Real events do it better. */

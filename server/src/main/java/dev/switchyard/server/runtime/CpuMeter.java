@@ -1,5 +1,9 @@
 package dev.switchyard.server.runtime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -31,6 +35,7 @@ final class CpuMeter implements Supplier<CpuMeter.Reading> {
     private final Path proc;
     private final int usableCores;
     private final DoubleSupplier quotaLoad;
+    private BitSet cores = new BitSet();
     private long[] last = new long[COLUMNS];
 
     CpuMeter() {
@@ -50,9 +55,9 @@ final class CpuMeter implements Supplier<CpuMeter.Reading> {
     @Override
     public Reading get() {
         try {
-            BitSet cores = allowedCores();
-            return usableCores < cores.cardinality() ? ofQuota() : since(ticksOf(cores));
-        } catch (IOException | NumberFormatException notLinux) {
+            cores = cores.isEmpty() ? allowedCores() : cores;
+            return usableCores < cores.cardinality() ? ofQuota() : since(ticks());
+        } catch (IOException | UncheckedIOException | NumberFormatException notLinux) {
             return ofQuota();
         }
     }
@@ -71,7 +76,7 @@ final class CpuMeter implements Supplier<CpuMeter.Reading> {
         return all == 0 ? Reading.NONE : new Reading(busy / all, (busy - spent[NICE]) / all);
     }
 
-    private long[] ticksOf(BitSet cores) throws IOException {
+    private long[] ticks() throws IOException {
         long[] ticks = new long[COLUMNS];
         for (String line : linesOf("stat", "cpu")) {
             String[] words = line.split(" ", -1);
@@ -83,21 +88,23 @@ final class CpuMeter implements Supplier<CpuMeter.Reading> {
     }
 
     private BitSet allowedCores() throws IOException {
-        BitSet cores = new BitSet();
+        BitSet allowed = new BitSet();
         for (String list : linesOf("self/status", "Cpus_allowed_list:")) {
             for (String range : list.strip().split(",", -1)) {
                 String[] ends = range.split("-", -1);
-                cores.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1);
+                allowed.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1);
             }
         }
-        return cores;
+        return allowed;
     }
 
-    /** The rest of each line that starts so. */
+    /** The rest of each line in the first run of lines that start so. */
     private List<String> linesOf(String file, String start) throws IOException {
-        return Files.readAllLines(proc.resolve(file)).stream()
-                .filter(line -> line.startsWith(start))
-                .map(line -> line.substring(start.length()))
-                .toList();
+        try (Stream<String> lines = Files.lines(proc.resolve(file), ISO_8859_1)) {
+            return lines.dropWhile(line -> !line.startsWith(start))
+                    .takeWhile(line -> line.startsWith(start))
+                    .map(line -> line.substring(start.length()))
+                    .toList();
+        }
     }
 }

@@ -22,8 +22,8 @@ public final class DiskSpace {
     public DiskSpace(Path folder, Loop loop) {
         this.folder = folder.toFile();
         replicaBytes = ReplicaSizes.under(this.folder);
-        loop.every(200, this::look);
-        loop.every(5000, () -> replicaBytes = ReplicaSizes.under(this.folder));
+        loop.execute(() -> watch(loop));
+        loop.every(10_000, () -> replicaBytes = ReplicaSizes.under(this.folder));
     }
 
     /** For control, which places replicas by it. */
@@ -67,6 +67,11 @@ public final class DiskSpace {
         return children == null
                 ? file.length()
                 : Arrays.stream(children).mapToLong(DiskSpace::sizeOf).sum();
+    }
+
+    private void watch(Loop loop) {
+        loop.after(spareBytes() > MAX_RESERVE_BYTES ? 1000 : 200, () -> watch(loop));
+        look();
     }
 
     private void look() {

@@ -133,12 +133,17 @@ public final class LeaderBalancer {
             return chain;
         }
         return leaders.groupsOf(from).stream()
-                .filter(group -> !group.isPartition())
+                .filter(group -> !group.isPartition() && !(group.equals(GroupId.CONTROL) && isBusyWithLogs(from)))
                 .flatMap(group -> leaders.handovers(group, from).stream())
                 .filter(next -> room.test(next.to(), workload.leading(next.group())) && !wouldCrowd(next))
                 .sorted(Comparator.comparingDouble(next -> strain(next.to()).cpu()))
                 .limit(1)
                 .toList();
+    }
+
+    /** Control costs next to nothing, so it leaves only a machine that is itself the trouble. */
+    private boolean isBusyWithLogs(String node) {
+        return census.leadsALog(node, nowMs) && !strain(node).slow();
     }
 
     private boolean wouldCrowd(Handover next) {

@@ -70,7 +70,7 @@ public final class ReplicaBalancer {
                 .orElse(0);
         searchesLeft = NODES_WEIGHED_IN_A_ROUND / Math.max(1, takers.size());
         for (GroupId group : roster.placement().keySet()) {
-            roster.goalOf(group).forEach(node -> load.merge(node, 1, Integer::sum));
+            roster.goalOf(group).forEach(node -> load.merge(node, weight(group), Integer::sum));
             roster.newcomer(group).ifPresent(node -> incoming.merge(node, 1, Integer::sum));
         }
     }
@@ -154,11 +154,11 @@ public final class ReplicaBalancer {
         for (Member from : nodes) {
             List<Member> others = others(group, from.name());
             int overlap = Placement.overlap(from, others);
-            if ((overlap > 0 || loadOf(from.name()) > least + 1) && movable(group, from.name())) {
+            if ((overlap > 0 || loadOf(from.name()) > least + weight(group)) && movable(group, from.name())) {
                 search(group, others, to -> overlap > 0 || !isBusierThanMost(to))
                         .filter(to -> Placement.overlap(to, others) < overlap
                                 || (Placement.overlap(to, others) == overlap
-                                        && loadOf(from.name()) > loadOf(to.name()) + 1))
+                                        && loadOf(from.name()) > loadOf(to.name()) + weight(group)))
                         .ifPresent(to -> begin(group, from.name(), to));
             }
         }
@@ -222,8 +222,8 @@ public final class ReplicaBalancer {
                             .toList());
             incoming.merge(to.name(), 1, Integer::sum);
             room.expect(group, to.name());
-            load.merge(to.name(), 1, Integer::sum);
-            load.merge(from, -1, Integer::sum);
+            load.merge(to.name(), weight(group), Integer::sum);
+            load.merge(from, -weight(group), Integer::sum);
         }
     }
 
@@ -248,6 +248,10 @@ public final class ReplicaBalancer {
 
     private static boolean isGone(Roster roster, NodeReports census, String node, long nowMs) {
         return census.silentMs(node, nowMs) > roster.replaceAfterS() * 1000;
+    }
+
+    private int weight(GroupId group) {
+        return Placement.weight(group, roster.seats().size());
     }
 
     private int loadOf(String node) {

@@ -17,22 +17,35 @@ import java.util.stream.IntStream;
 public final class Placement {
     public static final int REPLICAS = 3;
 
+    /** With fewer nodes, the others would have to hold a third more logs. */
+    private static final int NODES_TO_SPARE_THE_LEDGER = 8;
+
+    private static final int FIRST_FORMAT_WITH_WEIGHTS = 3;
+
     private Placement() {}
 
+    /** What a replica counts for. Each of the ledger's adds up the rows of all logs. */
+    public static int weight(GroupId group, int nodes) {
+        return nodes >= NODES_TO_SPARE_THE_LEDGER && !group.isPartition() && !group.equals(GroupId.CONTROL) ? 2 : 1;
+    }
+
     /** Every founder computes this from the charter, so it is part of the stored format. */
-    static NavigableMap<GroupId, List<String>> founding(List<Member> founders, Settings settings) {
+    static NavigableMap<GroupId, List<String>> founding(Charter charter) {
+        List<Member> founders = charter.founders();
+        Settings settings = charter.settings();
         NavigableMap<GroupId, List<String>> placement = new TreeMap<>();
         Map<String, Integer> load = new HashMap<>();
         List<GroupId> groups = new ArrayList<>(List.of(GroupId.CONTROL, GroupId.LEDGER));
         groups.addAll(settings.shardGroups());
         IntStream.range(0, settings.logs()).mapToObj(GroupId::partition).forEach(groups::add);
         for (GroupId group : groups) {
+            int weight = charter.format() < FIRST_FORMAT_WITH_WEIGHTS ? 1 : weight(group, founders.size());
             List<Member> chosen = new ArrayList<>();
             while (chosen.size() < REPLICAS) {
                 Member next = best(group, chosen, founders, load)
                         .orElseThrow(() -> new IllegalArgumentException("a cluster needs at least three nodes"));
                 chosen.add(next);
-                load.merge(next.name(), 1, Integer::sum);
+                load.merge(next.name(), weight, Integer::sum);
             }
             placement.put(group, chosen.stream().map(Member::name).sorted().toList());
         }

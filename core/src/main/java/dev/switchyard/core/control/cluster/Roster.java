@@ -36,7 +36,7 @@ public record Roster(
         return new Roster(
                 0,
                 seats,
-                Placement.founding(charter.founders(), charter.settings()),
+                Placement.founding(charter),
                 new TreeMap<>(),
                 DEFAULT_REPLACE_AFTER_S,
                 null);

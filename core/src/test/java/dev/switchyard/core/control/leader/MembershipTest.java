@@ -2,6 +2,7 @@ package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -37,7 +38,10 @@ class MembershipTest {
     void aThousandFoundersGetEvenSharesInDifferentZones() {
         Rig rig = new Rig(Rig.members(1000, 4), 2000);
         assertZonesDiffer(rig);
-        assertThat(spread(rig, Status.Node::replicas)).isLessThanOrEqualTo(1);
+        Map<String, Integer> ledgers = new HashMap<>();
+        rig.replicas.forEach((group, nodes) -> nodes.forEach(node -> ledgers.merge(
+                node, group.isPartition() || group.equals(GroupId.CONTROL) ? 0 : 1, Integer::sum)));
+        assertThat(spread(rig, node -> node.replicas() + ledgers.get(node.name()))).isLessThanOrEqualTo(1);
         assertThat(rig.status().caughtUp()).isTrue();
     }
 

@@ -102,8 +102,12 @@ final class Rig {
         this(members(3, 0), 6);
     }
 
-    Rig(List<Member> founders, int partitions) {
-        Settings settings = Settings.of(List.of(10L, 60L), 30, 30, 2, partitions);
+    Rig(List<Member> founders, int logs) {
+        this(founders, logs, logs);
+    }
+
+    Rig(List<Member> founders, int logs, int partitions) {
+        Settings settings = Settings.of(List.of(10L, 60L), 30, 30, 2, logs).withPartitions(partitions);
         charter = new Charter(
                 Charter.FORMAT,
                 "c",
@@ -221,6 +225,10 @@ final class Rig {
     }
 
     private void heartbeats() {
+        state.roster().placement().forEach((group, holders) -> {
+            replicas.putIfAbsent(group, holders);
+            leaders.putIfAbsent(group, holders.get(0));
+        });
         replicas.forEach((group, holders) -> {
             if (down.contains(leaders.get(group)) || !holders.contains(leaders.get(group))) {
                 holders.stream()
