@@ -48,7 +48,7 @@ public final class SettingsOptions {
     @Option(
             names = "--spread",
             paramLabel = "N",
-            description = "Over how many logs one tenant's events are spread. Default: logs / 12, from 1 to 4.")
+            description = "Over how many logs one tenant's events are spread. Default: 1, and up to 4 as logs split.")
     private @Nullable Integer spread;
 
     @Option(
@@ -112,7 +112,7 @@ public final class SettingsOptions {
                 || times.latenessS() != stored.latenessS()
                 || times.maxFutureS() != stored.maxFutureS()
                 || times.graceS() != stored.graceS()
-                || (spread != null && spread != stored.spread())
+                || (spread != null && (spread != stored.spread() || stored.stride() != stored.logs() / spread))
                 || (ledgerShards != null && ledgerShards != stored.ledgerShards());
     }
 
@@ -129,7 +129,7 @@ public final class SettingsOptions {
                             seconds("--grace", grace, base.graceS()),
                             logCount)
                     .withPartitions(Objects.requireNonNullElse(partitions, usualPartitions));
-            settings = spread == null ? settings : settings.withSpread(spread);
+            settings = spread == null ? settings.withSpreadThatGrows() : settings.withSpread(spread);
             return ledgerShards == null ? settings : settings.withLedgerShards(ledgerShards);
         } catch (IllegalArgumentException e) {
             throw Failure.wrongCall(String.valueOf(e.getMessage()));
