@@ -36,6 +36,8 @@ public final class LeaderBalancer {
     static final double BUSY_CPU = 0.6;
     /** Above this, a new leader cannot work off the backlog that its handover leaves. */
     private static final double MOST_CPU = 0.85;
+    /** Only the busiest keep senders waiting, and each handover stops them all for a moment. */
+    static final double UNUSUAL_CPU = 0.1;
     /** Readings of like machines differ by up to this much. */
     private static final double NOISE_CPU = 0.15;
     /** A move must leave the busier of its two nodes this much less busy than the giver was. */
@@ -56,6 +58,7 @@ public final class LeaderBalancer {
     private final Map<String, Integer> taken = new TreeMap<>();
     private final List<Handover> planned = new ArrayList<>();
     private final int fewest;
+    private final double meanCpu;
 
     public LeaderBalancer(
             Settings settings, long logTimeS, Roster roster, NodeReports census, LoadHistory history, long nowMs) {
@@ -69,6 +72,10 @@ public final class LeaderBalancer {
         calm = isCalm(settings, logTimeS);
         failingOver = census.failingOver(roster, leads, FAILOVER_MS, nowMs);
         step = Math.max(1, (int) workload.logsPerNode() / 4);
+        meanCpu = census.allUp(nowMs).stream()
+                .mapToDouble(node -> node.beat().strain().urgentCpu())
+                .average()
+                .orElse(0);
         fewest = roster.seats().keySet().stream().mapToInt(leaders::count).min().orElse(0);
     }
 
@@ -121,7 +128,8 @@ public final class LeaderBalancer {
     /** Moving control or the ledger stalls every window for a moment, so they go last. */
     private List<Handover> relief(String from) {
         double busy = busyShare(from);
-        if (busy < BUSY_CPU || history.isNewToLeading(from, nowMs)) {
+        boolean setsThePace = strain(from).slow() || busy >= Math.max(BUSY_CPU, meanCpu + UNUSUAL_CPU);
+        if (!setsThePace || history.isNewToLeading(from, nowMs)) {
             return List.of();
         }
         Leaders.Room room = (node, work) -> isReady(node)
@@ -159,7 +167,7 @@ public final class LeaderBalancer {
         if (count <= fewest + 1 || (giver.slow() ? history.isNewToLeading(from, nowMs) : failingOver)) {
             return List.of();
         }
-        double mostCpu = giver.slow() ? MOST_CPU : Math.max(BUSY_CPU - GAIN_CPU, Math.min(giver.cpu(), MOST_CPU));
+        double mostCpu = giver.slow() ? MOST_CPU : Math.max(BUSY_CPU - UNUSUAL_CPU, Math.min(giver.cpu() - GAIN_CPU, MOST_CPU));
         return leaders.chain(from, node -> leaders.count(node) + 1 < count, (node, work) -> {
             boolean fits = workload.cpuWith(node, work) <= mostCpu || readTheSameCores(node, from);
             // Once senders wait, a saturated giver's reading no longer shows how much it has to do.

@@ -35,8 +35,6 @@ public final class ReplicaBalancer {
     /** The gain must be worth copying a whole log. */
     private static final double LEAST_GAIN_CPU = 0.25;
 
-    private static final double UNUSUAL_CPU = 0.1;
-
     private final Roster roster;
     private final NodeReports census;
     private final LoadHistory history;
@@ -166,13 +164,13 @@ public final class ReplicaBalancer {
 
     /** A machine that is busy with few replicas is slow, and may have just been relieved of some. */
     private boolean isBusierThanMost(String node) {
-        return census.strain(node, nowMs).urgentCpu() > Math.max(LeaderBalancer.BUSY_CPU, usualCpu + UNUSUAL_CPU);
+        return census.strain(node, nowMs).urgentCpu() > Math.max(LeaderBalancer.BUSY_CPU, usualCpu + LeaderBalancer.UNUSUAL_CPU);
     }
 
     /** A machine that giving up leaders has not relieved gives up its costliest replica, since it still has senders to serve. */
     private void unburden(List<GroupId> still) {
         List<String> overworked = load.keySet().stream()
-                .filter(node -> history.isOverworked(node, nowMs))
+                .filter(node -> history.isOverworked(node, nowMs) && isBusierThanMost(node))
                 .sorted()
                 .toList();
         if (overworked.isEmpty() || !begun.isEmpty()) {

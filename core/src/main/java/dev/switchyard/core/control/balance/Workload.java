@@ -16,7 +16,7 @@ final class Workload {
 
     private static final double SERVING_SENDERS = 1.8;
 
-    /** At these sizes the ledger's leader, and control's, have twice a node's share of leading to do. */
+    /** At these sizes the leader of each of the ledger's shards, and control's, have twice a node's share of leading to do. */
     private static final int NODES_FOR_LEDGER = 48;
 
     private static final int NODES_FOR_CONTROL = 200;
@@ -24,6 +24,7 @@ final class Workload {
     private final NodeReports census;
     private final long nowMs;
     private final int nodes;
+    private final int ledgers;
     private final double logsPerNode;
     private final Map<GroupId, Double> sizes = new HashMap<>();
     private final Map<String, Double> work = new HashMap<>();
@@ -36,6 +37,7 @@ final class Workload {
         long logs = roster.placement().keySet().stream()
                 .filter(GroupId::isPartition)
                 .count();
+        ledgers = (int) Math.max(1, roster.placement().size() - logs - 2);
         logsPerNode = (double) logs / nodes;
         leaders.forEach((group, lead) -> sizes.put(
                 group, (double) census.strain(lead.node(), nowMs).intake().getOrDefault(group, 0L)));
@@ -56,7 +58,7 @@ final class Workload {
         if (group.isPartition()) {
             return sizes.getOrDefault(group, 1.0);
         }
-        return group.equals(GroupId.CONTROL) ? 2 * growing(NODES_FOR_CONTROL) : growing(NODES_FOR_LEDGER);
+        return group.equals(GroupId.CONTROL) ? 2 * growing(NODES_FOR_CONTROL) : holding(group);
     }
 
     /** The ledger's followers add up every row too. */
@@ -64,7 +66,7 @@ final class Workload {
         if (group.isPartition()) {
             return HOLDING * leading(group);
         }
-        return group.equals(GroupId.CONTROL) ? 0 : growing(NODES_FOR_LEDGER);
+        return group.equals(GroupId.CONTROL) ? 0 : growing(NODES_FOR_LEDGER * ledgers);
     }
 
     /** The busy share of a node's machine with this much more work, and with what this round has given it. It may pass 1. */
