@@ -1,6 +1,5 @@
 package dev.switchyard.server.control;
 
-import java.util.concurrent.ScheduledFuture;
 import dev.switchyard.core.control.balance.ReplicaInstruction;
 import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.cluster.Member;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;

@@ -1,6 +1,5 @@
 package dev.switchyard.server.partition;
 
-import java.util.function.BooleanSupplier;
 import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Inheritance;
@@ -28,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -169,7 +169,10 @@ final class PartitionMachine implements ReplicatedMachine {
 
     private void warmUpIfDue(Open current, Bytes applied) {
         boolean due = node.warmUp().isDue() || node.workerWarmUp().isDue();
-        if (due && current.state.canRehearse() && current.identities.isLoaded() && replica.status().current()) {
+        if (due
+                && current.state.canRehearse()
+                && current.identities.isLoaded()
+                && replica.status().current()) {
             BooleanSupplier stillOpen = () -> current.equals(open);
             if (node.warmUp().isDue()) {
                 node.warmUp().start(current.state.rehearse(partition, applied), loop, stillOpen);

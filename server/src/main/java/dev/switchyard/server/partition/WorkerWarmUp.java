@@ -54,7 +54,8 @@ final class WorkerWarmUp {
         due = null;
         Routing routing = link.timeline().routing();
         link.builds().forEach((version, build) -> {
-            boolean owns = !routing.epochs().isEmpty() && routing.newest().owners().containsKey(version);
+            boolean owns =
+                    !routing.epochs().isEmpty() && routing.newest().owners().containsKey(version);
             Worker worker = owns && !build.equals(warmed.get(version)) ? workers.want(Lane.owner(version)) : null;
             if (worker != null && leading.getAsBoolean()) {
                 warmed.put(version, build);

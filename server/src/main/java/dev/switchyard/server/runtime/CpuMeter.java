@@ -2,10 +2,9 @@ package dev.switchyard.server.runtime;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * How busy the cores are that this process may use. The JVM's own reading ignores affinity, and counts the time that a host

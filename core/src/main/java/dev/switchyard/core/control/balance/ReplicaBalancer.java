@@ -164,7 +164,8 @@ public final class ReplicaBalancer {
 
     /** A machine that is busy with few replicas is slow, and may have just been relieved of some. */
     private boolean isBusierThanMost(String node) {
-        return census.strain(node, nowMs).urgentCpu() > Math.max(LeaderBalancer.BUSY_CPU, usualCpu + LeaderBalancer.UNUSUAL_CPU);
+        return census.strain(node, nowMs).urgentCpu()
+                > Math.max(LeaderBalancer.BUSY_CPU, usualCpu + LeaderBalancer.UNUSUAL_CPU);
     }
 
     /** A machine that giving up leaders has not relieved gives up its costliest replica, since it still has senders to serve. */

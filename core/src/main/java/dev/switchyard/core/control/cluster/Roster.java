@@ -33,13 +33,7 @@ public record Roster(
     public static Roster founding(Charter charter) {
         NavigableMap<String, Seat> seats = new TreeMap<>();
         charter.founders().forEach(member -> seats.put(member.name(), new Seat(member, false, false)));
-        return new Roster(
-                0,
-                seats,
-                Placement.founding(charter),
-                new TreeMap<>(),
-                DEFAULT_REPLACE_AFTER_S,
-                null);
+        return new Roster(0, seats, Placement.founding(charter), new TreeMap<>(), DEFAULT_REPLACE_AFTER_S, null);
     }
 
     public List<Member> members() {

@@ -18,7 +18,8 @@ class GrownClusterTest {
         assertThat(rig.replicas).hasSize(nodes + 2);
         List<String> ledger = rig.replicas.get(GroupId.LEDGER);
         for (String node : rig.nodes.keySet()) {
-            assertThat(rig.heldBy(node).size() + (ledger.contains(node) ? 1 : 0)).isBetween(3, 4);
+            assertThat(rig.heldBy(node).size() + (ledger.contains(node) ? 1 : 0))
+                    .isBetween(3, 4);
             assertThat(logsLedBy(rig, node)).isLessThanOrEqualTo(ledger.contains(node) ? 1 : 2);
         }
         assertThat(rig.nodes.keySet())

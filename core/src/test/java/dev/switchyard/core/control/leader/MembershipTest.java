@@ -2,7 +2,6 @@ package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -11,6 +10,7 @@ import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +39,10 @@ class MembershipTest {
         Rig rig = new Rig(Rig.members(1000, 4), 2000);
         assertZonesDiffer(rig);
         Map<String, Integer> ledgers = new HashMap<>();
-        rig.replicas.forEach((group, nodes) -> nodes.forEach(node -> ledgers.merge(
-                node, group.isPartition() || group.equals(GroupId.CONTROL) ? 0 : 1, Integer::sum)));
-        assertThat(spread(rig, node -> node.replicas() + ledgers.get(node.name()))).isLessThanOrEqualTo(1);
+        rig.replicas.forEach((group, nodes) -> nodes.forEach(node ->
+                ledgers.merge(node, group.isPartition() || group.equals(GroupId.CONTROL) ? 0 : 1, Integer::sum)));
+        assertThat(spread(rig, node -> node.replicas() + ledgers.get(node.name())))
+                .isLessThanOrEqualTo(1);
         assertThat(rig.status().caughtUp()).isTrue();
     }
 
