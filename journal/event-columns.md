@@ -58,8 +58,7 @@ Either library would also leave the job its parse.
 events/s, followers' hashing fell from 3.4% of all CPU to 0.2%, and Raft and the peers' sockets grew by about half of that (one run each).
 But disk writes rose from 172 bytes an event to 227, past the aim of 180. So a follower still hashes, though it parses nothing.
 
-**Typed `data` on the wire**, so that the leader need not find the values again. Not built: finding them is under a fifth of judging, or about 2% of
-the cluster, and clients, refusals and checks would each need a second form of `rest`.
+**Typed `data` on the wire** was [built later](second-scan.md), and gained about 2% of the cluster.
 
 **Small things that gave nothing.**
 
