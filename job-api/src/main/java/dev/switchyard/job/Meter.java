@@ -111,7 +111,7 @@ public final class Meter {
 
     @Override
     public int hashCode() {
-        return Objects.hash(name, aggregate, Arrays.hashCode(dimensions));
+        return 31 * (31 * name.hashCode() + aggregate.hashCode()) + Arrays.hashCode(dimensions);
     }
 
     @Override

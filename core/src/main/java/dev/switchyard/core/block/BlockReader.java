@@ -115,14 +115,23 @@ public final class BlockReader {
         at = stretchStart + event;
     }
 
-    /** Gives each event of this stretch's {@link #series} and {@link #timeNanos}. */
-    public void unpack(long[] seriesNumbers, long[] timesNanos) {
-        int events = stretchEnd - stretchStart;
-        series.unpack(stretchStart, events, seriesNumbers);
-        times.unpack(stretchStart, events, timesNanos);
-        for (int i = 0; i < events; i++) {
-            timesNanos[i] *= timeUnitNanos;
+    /** A bit for each of up to 64 events from this one of the stretch, set if its time is in the span. */
+    public long within(int from, long startNanos, long endNanos) {
+        int first = stretchStart + from;
+        long least = -Math.floorDiv(-startNanos, timeUnitNanos);
+        long most = Math.floorDiv(endNanos - 1, timeUnitNanos);
+        return times.between(first, Math.min(Long.SIZE, stretchEnd - first), least, most);
+    }
+
+    /** Likewise if its tenant is in a set of buckets, which is given as words of bits. */
+    public long inBuckets(int from, long[] set) {
+        char[] buckets = names.series().buckets();
+        long bits = 0;
+        for (int event = Math.min(stretchEnd, stretchStart + from + Long.SIZE) - 1; event >= stretchStart + from; event--) {
+            int bucket = buckets[series.getInt(event)];
+            bits = 2 * bits + ((set[bucket >>> 6] >>> bucket) & 1);
         }
+        return bits;
     }
 
     /** Reads all the events of a block that has not been begun. */
@@ -206,9 +215,7 @@ public final class BlockReader {
     }
 
     public String meter() {
-        Decoder name = names.series().decode(series());
-        name.skip(name.getInt());
-        return name.getString();
+        return names.series().meter(series());
     }
 
     public String source() {

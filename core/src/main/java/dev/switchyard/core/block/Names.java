@@ -1,5 +1,8 @@
 package dev.switchyard.core.block;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -8,6 +11,17 @@ import java.util.Arrays;
 
 /** One kind of name in a reader's {@link Dictionary}, by number. */
 public final class Names {
+    /** Of series. Only jobs that ask for a meter need it. */
+    private static final class Meters {
+        final @Nullable String[] bySeries;
+        final Map<String, String> distinct;
+
+        Meters(@Nullable String[] bySeries, Map<String, String> distinct) {
+            this.bySeries = bySeries;
+            this.distinct = distinct;
+        }
+    }
+
     private final int parts;
     private final Encoder text = new Encoder();
     private int[] starts = new int[16];
@@ -16,6 +30,7 @@ public final class Names {
     private int hashed;
     private char[] buckets = new char[0];
     private int bucketed;
+    private volatile @Nullable Meters meters;
     /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
     int touched;
 
@@ -55,13 +70,47 @@ public final class Names {
     }
 
     /** Loads some names together, so that their cache misses overlap. */
-    public void prefetch(int[] numbers, int from, int until) {
+    public void prefetch(int[] numbers, int count) {
         byte[] all = array();
         int sum = 0;
-        for (int i = from; i < until; i++) {
+        for (int i = 0; i < count; i++) {
             sum += all[starts[numbers[i]]] + all[starts[numbers[i] + 1] - 1];
         }
         touched = sum;
+    }
+
+    public void prefetchMeters(int[] numbers, int count) {
+        @Nullable String[] known = meters().bySeries;
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += known[numbers[i]] == null ? 0 : 1;
+        }
+        touched = sum;
+    }
+
+    /** A series' meter. Equal ones are one string, whose hash is so computed once. */
+    String meter(int number) {
+        Meters known = meters();
+        String meter = known.bySeries[number];
+        if (meter == null) {
+            Decoder name = decode(number);
+            name.skip(name.getInt());
+            meter = known.distinct.computeIfAbsent(name.getString(), first -> first);
+            known.bySeries[number] = meter;
+        }
+        return meter;
+    }
+
+    /** Threads that race here only repeat some work. */
+    private Meters meters() {
+        Meters known = meters;
+        if (known == null || known.bySeries.length < size) {
+            known = known == null
+                    ? new Meters(new String[starts.length], new ConcurrentHashMap<>())
+                    : new Meters(Arrays.copyOf(known.bySeries, starts.length), known.distinct);
+            meters = known;
+        }
+        return known;
     }
 
     public Decoder decode(int number) {

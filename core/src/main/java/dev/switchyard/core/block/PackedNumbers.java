@@ -51,10 +51,14 @@ final class PackedNumbers {
         return (int) get(row);
     }
 
-    void unpack(int fromRow, int count, long[] into) {
-        for (int i = 0; i < count; i++) {
-            into[i] = get(fromRow + i);
+    /** A bit for each of up to 64 rows, set if its number is in the range. */
+    long between(int fromRow, int count, long lowest, long highest) {
+        long outside = 0;
+        for (int row = fromRow + count - 1; row >= fromRow; row--) {
+            long number = get(row);
+            outside = 2 * outside + (((number - lowest) | (highest - number)) >>> 63);
         }
+        return ~outside & (-1L >>> -count);
     }
 
     boolean isConstant() {

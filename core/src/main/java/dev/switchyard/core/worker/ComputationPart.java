@@ -1,5 +1,6 @@
 package dev.switchyard.core.worker;
 
+import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Names;
 import dev.switchyard.core.timeline.BucketSet;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One instance of a job, and the rows that it has made since they were last committed. One thread at a time uses it. */
 final class ComputationPart {
     private static final int ROWS_BETWEEN_LOOKS = 1024;
+    private static final int STRETCHES_BETWEEN_LOOKS = 32;
 
     private final long windowSizeS;
     private final Job job;
@@ -27,7 +29,8 @@ final class ComputationPart {
     private final Selection chosen = new Selection(this::open);
     private final RowAllowance allowance = new RowAllowance();
     private @Nullable BlockReader current;
-    private @Nullable Names numbering;
+    private Names numbering = Dictionary.empty().series();
+    private int stretches;
 
     ComputationPart(long windowSizeS, Job job, Function<Window, BucketSet> shares) {
         this.windowSizeS = windowSizeS;
@@ -59,7 +62,6 @@ final class ComputationPart {
         MeterSink meters = new MeterSink(event, usual.tally, allowance);
         for (int found = event.nextStretch(); found > 0; found = event.nextStretch()) {
             chosen.choose(event, part, parts, found, usual);
-            chosen.prefetch(event.seriesNames(), view.readsNames() || meters.readsNames());
             // Each part may make the same rows, and a job must not be refused for having been cut up.
             allowance.earn(chosen.count() * parts);
             if (job instanceof StockJob stock && stock.addsAsSent()) {
@@ -67,7 +69,7 @@ final class ComputationPart {
             } else {
                 processChosen(event, view, meters);
             }
-            if (spill != null && allowance.hasGrownBy(ROWS_BETWEEN_LOOKS)) {
+            if (spill != null && (allowance.hasGrownBy(ROWS_BETWEEN_LOOKS) || ++stretches % STRETCHES_BETWEEN_LOOKS == 0)) {
                 keepWithin(spill);
             }
         }
@@ -88,6 +90,10 @@ final class ComputationPart {
     }
 
     private void processChosen(BlockReader event, EventView view, MeterSink meters) {
+        boolean readsNames = view.readsNames() || meters.readsNames();
+        if (readsNames || view.readsMeters()) {
+            chosen.prefetch(event, readsNames, view.readsMeters());
+        }
         current = event;
         for (int i = 0; i < chosen.count(); i++) {
             event.moveTo(chosen.event(i));
@@ -111,11 +117,7 @@ final class ComputationPart {
 
     private OpenWindow newWindow(long startS) {
         Window window = new Window(windowSizeS, startS);
-        Tally tally = new Tally(allowance);
-        if (numbering != null) {
-            tally.numberBy(numbering);
-        }
-        return new OpenWindow(window, shares.apply(window), tally);
+        return new OpenWindow(window, shares.apply(window), new Tally(allowance, numbering));
     }
 
     /** Gives up the rows of the windows that start no later than this. With no commit, they are dropped. */

@@ -11,14 +11,19 @@ import org.jspecify.annotations.Nullable;
 final class EventView implements Event {
     private final BlockReader reader;
     private boolean readsNames;
+    private boolean readsMeters;
 
     EventView(BlockReader reader) {
         this.reader = reader;
     }
 
-    /** Whether the job has asked for any tenant's or meter's name. */
+    /** Whether the job has asked for any tenant's name. */
     boolean readsNames() {
         return readsNames;
+    }
+
+    boolean readsMeters() {
+        return readsMeters;
     }
 
     @Override
@@ -29,7 +34,7 @@ final class EventView implements Event {
 
     @Override
     public String meter() {
-        readsNames = true;
+        readsMeters = true;
         return reader.meter();
     }
 

@@ -1,5 +1,7 @@
 package dev.switchyard.core.worker;
 
+import java.util.Arrays;
+import java.util.function.Function;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.rows.KeyWriter;
 import dev.switchyard.core.rows.RowState;
@@ -19,6 +21,8 @@ final class MeterSink implements Meters {
     /** Reached only inside an event that makes thousands of additions. */
     private static final int MOST_WAITING_BYTES = 256 * 1024;
 
+    private static final int NONE = -1;
+
     private final BlockReader event;
     private final RowAllowance allowance;
     private final Amount amount = new Amount();
@@ -26,12 +30,15 @@ final class MeterSink implements Meters {
     private final Encoder key = new Encoder();
     private final KeyWriter keys = new KeyWriter(key);
     private final BiConsumer<String, String> dimension = keys::dimension;
+    private final Function<Object, SeriesCells.Key> spelling = this::spelling;
     private Tally tally;
     private boolean readsNames;
 
-    // Of the present event, by name.
+    // Of the present event, to other meters than its own.
     private long additions;
-    private int firstWaitingAt;
+    private final Object[] numberedMeters = new Object[RowAllowance.ROWS_PER_EVENT];
+    private int numbered;
+    private int firstWaitingAt = NONE;
     private int newRows;
 
     MeterSink(BlockReader event, Tally tally, RowAllowance allowance) {
@@ -47,11 +54,13 @@ final class MeterSink implements Meters {
     /** Limits are checked once the job has returned, so that it cannot catch the exception and lose additions. */
     void endEvent() {
         if (additions > RowAllowance.ROWS_PER_EVENT) {
-            Rules.rowsOfOneEvent(newRows + tally.merge(firstWaitingAt));
+            Rules.rowsOfOneEvent(newRows + mergeWaiting());
             allowance.requireKept();
         }
         newRows = 0;
         additions = 0;
+        numbered = 0;
+        firstWaitingAt = NONE;
         tally.mergeIfMany();
     }
 
@@ -72,30 +81,51 @@ final class MeterSink implements Meters {
 
     @Override
     public void add(String meter, @Nullable BigDecimal value) {
-        key.truncate(0);
-        key.putUtf8(Labels.name("a meter", meter));
-        addToKey(state.set(1, checked(value)));
+        if (!addsByNumber(meter, checked(value))) {
+            spell(meter);
+            addByName(state.set(1, amount));
+        }
     }
 
     @Override
     public void add(Meter meter, @Nullable BigDecimal value) {
         Rules.takesMembers(meter, false);
-        state.set(1, checked(value));
-        add(meter, null, meter.aggregate() == Aggregate.LATEST && value != null ? state.at(event.timeNanos()) : state);
+        checked(value);
+        if (meter.aggregate() != Aggregate.SUM || !addsByNumber(meter, amount)) {
+            state.set(1, amount).declared(spell(meter, null));
+            addByName(meter.aggregate() == Aggregate.LATEST && value != null ? state.at(event.timeNanos()) : state);
+        }
     }
 
     @Override
     public void addDistinct(Meter meter, @Nullable Object member) {
         Rules.takesMembers(meter, true);
         String text = Labels.value(member);
-        add(meter, text, state.set(1, text == null ? amount.setAbsent() : amount.set(0, 0)));
+        spell(meter, text);
+        addByName(state.set(1, text == null ? amount.setAbsent() : amount.set(0, 0)));
     }
 
-    private void add(Meter meter, @Nullable String member, RowState added) {
+    private void spell(String meter) {
+        key.truncate(0);
+        key.putUtf8(Labels.name("a meter", meter));
+    }
+
+    /** Returns whether the key is the meter's name alone. */
+    private boolean spell(Meter meter, @Nullable String member) {
         key.truncate(0);
         keys.begin(meter.name(), meter.aggregate());
         meter.forEachDimension(dimension);
-        addToKey(added.declared(keys.end(member)));
+        return keys.end(member);
+    }
+
+    private SeriesCells.Key spelling(Object meter) {
+        boolean declared = false;
+        if (meter instanceof Meter full) {
+            declared = spell(full, null);
+        } else {
+            spell((String) meter);
+        }
+        return new SeriesCells.Key(new Encoder().putBytes(key.bytes()).bytes(), declared);
     }
 
     private void addToOwn(Amount value) {
@@ -103,22 +133,54 @@ final class MeterSink implements Meters {
         limitWaiting();
     }
 
-    private void addToKey(RowState added) {
+    private boolean addsByNumber(Object meter, Amount value) {
+        int series = event.series();
+        boolean fits = additions < RowAllowance.ROWS_PER_EVENT
+                && !allowance.isNeeded()
+                && tally.numbers(event.seriesNames(), series, value);
+        SeriesCells cells = fits ? tally.cellsOf(meter, spelling) : null;
+        if (cells != null) {
+            cells.add(series, value);
+            numberedMeters[numbered++] = meter;
+            additions++;
+        }
+        return cells != null;
+    }
+
+    private void addByName(RowState added) {
+        if (++additions == RowAllowance.ROWS_PER_EVENT + 1) {
+            countRowsFromNow();
+        }
         Encoder waiting = tally.waiting();
-        if (additions == 0) {
+        if (firstWaitingAt == NONE) {
             readsNames = true;
             firstWaitingAt = waiting.size();
         }
-        additions++;
         added.write(waiting.putBytes(event.tenantBytes()).putBytes(key.array(), 0, key.size()));
         limitWaiting();
     }
 
+    /** A job that may pass its limits goes by name for good, where rows are counted as they are made. */
+    private void countRowsFromNow() {
+        if (!allowance.isNeeded()) {
+            allowance.need();
+            newRows += mergeWaiting()
+                    + (int) Arrays.stream(numberedMeters, 0, numbered).distinct().count();
+            tally.mergeKeys();
+        }
+    }
+
     private void limitWaiting() {
         if (tally.waiting().size() > MOST_WAITING_BYTES) {
-            newRows += tally.merge(additions == 0 ? tally.waiting().size() : firstWaitingAt);
-            firstWaitingAt = 0;
+            newRows += mergeWaiting();
         }
+    }
+
+    /** Returns how many new rows the present event made there. */
+    private int mergeWaiting() {
+        int made = tally.merge(firstWaitingAt == NONE ? tally.waiting().size() : firstWaitingAt);
+        firstWaitingAt = NONE;
+        return made;
     }
 
     private Amount checked(@Nullable BigDecimal value) {

@@ -1,5 +1,6 @@
 package dev.switchyard.core.worker;
 
+import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Window;
@@ -7,9 +8,9 @@ import dev.switchyard.protocol.Window;
 /** One smallest window in a run: which buckets the run computes, and its rows since they were last committed. */
 final class OpenWindow {
     final long startS;
-    final BucketSet share;
-    final boolean hasAll;
     final Tally tally;
+    private final BucketSet share;
+    private final boolean hasAll;
 
     private final long startNanos;
     private final long endNanos;
@@ -25,30 +26,17 @@ final class OpenWindow {
         hasAll = share.equals(BucketSet.ALL);
     }
 
-    boolean holds(long timeNanos) {
-        return timeNanos >= startNanos && timeNanos < endNanos;
+    /** A bit for each of the 64 events from this one of the stretch, set if it is in the window. */
+    long holds(BlockReader stretch, int from) {
+        return stretch.within(from, startNanos, endNanos);
     }
 
-    /** A bit for each of up to 64 events that the window holds. */
-    long holds(long[] timesNanos, int from, int until) {
-        long bits = 0;
-        for (int i = from; i < until; i++) {
-            bits |= (holds(timesNanos[i]) ? 1L : 0L) << i;
-        }
-        return bits;
+    /** Likewise if it is in the share. */
+    long shares(BlockReader stretch, int from) {
+        return hasAll ? -1 : stretch.inBuckets(from, shareWords);
     }
 
-    /** Likewise for those in its share. It takes no branch, which in a ramp would be a coin toss. */
-    long shares(char[] buckets, long[] series, int from, int until) {
-        long bits = 0;
-        for (int i = from; i < until; i++) {
-            bits |= has(buckets[(int) series[i]]) << i;
-        }
-        return bits;
-    }
-
-    /** 1 or 0. */
-    long has(int bucket) {
-        return shareWords[bucket >>> 6] >>> bucket & 1;
+    boolean shares(BlockReader event) {
+        return hasAll || share.contains(event.seriesNames().buckets()[event.series()]);
     }
 }

@@ -12,6 +12,17 @@ final class RowAllowance {
     private long rows;
     private long rowsAtLastLook;
 
+    private boolean needed;
+
+    /** Whether any event has made more additions than its share of rows. */
+    boolean isNeeded() {
+        return needed;
+    }
+
+    void need() {
+        needed = true;
+    }
+
     void earn(int moreEvents) {
         events += moreEvents;
     }

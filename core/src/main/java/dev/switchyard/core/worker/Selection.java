@@ -7,15 +7,13 @@ import java.util.Arrays;
 import java.util.function.LongFunction;
 
 /**
- * The events of one stretch that a run computes: first those of the window that gets nearly all, and then the others. Each
- * step goes over the whole stretch, so that its cache misses overlap.
+ * The events of one stretch that a run computes: first those of the window that gets nearly all, and then the others. It
+ * chooses by masks of bits, since a branch on a ramp's buckets would be a coin toss.
  */
 final class Selection {
     private static final int SIZE = BlockReader.MAX_STRETCH;
 
     private final LongFunction<OpenWindow> windowAtS;
-    private final long[] allSeries = new long[SIZE];
-    private final long[] allTimesNanos = new long[SIZE];
     private final long[] others = new long[SIZE / Long.SIZE];
     private final int[] events = new int[SIZE];
     private final int[] series = new int[SIZE];
@@ -31,21 +29,18 @@ final class Selection {
 
     /** Of the stretch's events, it looks at every {@code step}th from {@code first}. */
     void choose(BlockReader stretch, int first, int step, int found, OpenWindow usual) {
-        stretch.unpack(allSeries, allTimesNanos);
-        Names names = stretch.seriesNames();
         tallies[0] = usual.tally;
         count = 0;
         for (int from = 0; from < found; from += Long.SIZE) {
             int until = Math.min(found, from + Long.SIZE);
             long own = step == 1 ? -1L >>> -until : everyNth(first, step, from, until);
-            long held = usual.holds(allTimesNanos, from, until);
-            long shared = usual.hasAll ? -1 : usual.shares(names.buckets(), allSeries, from, until);
+            long held = usual.holds(stretch, from);
             others[from / Long.SIZE] = own & ~held;
-            chooseUsual(own & held & shared, from);
+            chooseUsual(own & held & usual.shares(stretch, from), from);
         }
         usualCount = count;
         for (int from = 0; from < found; from += Long.SIZE) {
-            chooseOthers(others[from / Long.SIZE], from, names);
+            chooseOthers(others[from / Long.SIZE], from, stretch);
         }
     }
 
@@ -60,29 +55,35 @@ final class Selection {
     private void chooseUsual(long bits, int from) {
         int chosen = count;
         for (long left = bits; left != 0; left &= left - 1) {
-            int event = from + Long.numberOfTrailingZeros(left);
-            events[chosen] = event;
-            series[chosen++] = (int) allSeries[event];
+            events[chosen++] = from + Long.numberOfTrailingZeros(left);
         }
         count = chosen;
     }
 
-    private void chooseOthers(long bits, int from, Names names) {
+    private void chooseOthers(long bits, int from, BlockReader stretch) {
         for (long left = bits; left != 0; left &= left - 1) {
             int event = from + Long.numberOfTrailingZeros(left);
-            int number = (int) allSeries[event];
-            OpenWindow window = windowAtS.apply(Math.floorDiv(allTimesNanos[event], EventFormat.NANOS_PER_SECOND));
-            if (window.hasAll || window.has(names.buckets()[number]) != 0) {
+            stretch.moveTo(event);
+            OpenWindow window = windowAtS.apply(Math.floorDiv(stretch.timeNanos(), EventFormat.NANOS_PER_SECOND));
+            if (window.shares(stretch)) {
                 events[count] = event;
-                series[count] = number;
                 tallies[++count - usualCount] = window.tally;
             }
         }
     }
 
-    void prefetch(Names names, boolean jobReadsNames) {
-        tallies[0].prefetch(series, usualCount);
-        names.prefetch(series, 0, jobReadsNames ? count : 0);
+    /** Loads together what the job is likely to ask for. */
+    void prefetch(BlockReader stretch, boolean names, boolean meters) {
+        for (int i = 0; i < count; i++) {
+            stretch.moveTo(events[i]);
+            series[i] = stretch.series();
+        }
+        if (names) {
+            stretch.seriesNames().prefetch(series, count);
+        }
+        if (meters) {
+            stretch.seriesNames().prefetchMeters(series, count);
+        }
     }
 
     /** Adds each chosen event's own amount to its own series. */
@@ -90,7 +91,7 @@ final class Selection {
         Names names = stretch.seriesNames();
         for (int i = 0; i < count; i++) {
             stretch.moveTo(events[i]);
-            tally(i).add(names, series[i], stretch.value());
+            tally(i).add(names, stretch.series(), stretch.value());
         }
         for (int i = 0; i <= count - usualCount; i++) {
             tallies[i].mergeIfMany();

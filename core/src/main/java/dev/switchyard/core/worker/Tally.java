@@ -1,5 +1,8 @@
 package dev.switchyard.core.worker;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
 import dev.switchyard.core.block.Names;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
@@ -12,11 +15,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One smallest window's rows since they were last committed. The bulk of them are added by their series' number, with
- * no look-up. The rest, and whatever does not fit such a cell, are added by name, many at once, so that
- * their cache misses overlap. A series may so have several rows.
+ * One smallest window's rows since they were last committed. Most sums are added by their series' number, with no look-up.
+ * The rest are added by name, many at once, so that their cache misses overlap. A series may so have several rows.
  */
 final class Tally {
+    private static final int MOST_KEYS = 256;
     private static final int MOST_WAITING_BYTES = 32 * 1024;
 
     private final RowAllowance allowance;
@@ -25,10 +28,16 @@ final class Tally {
     /** Rows that have yet to be added to {@link #byName}. */
     private final Encoder waiting = new Encoder();
 
-    private @Nullable SeriesCells cells;
+    private Names names;
+    private SeriesCells own;
 
-    Tally(RowAllowance allowance) {
+    /** By the name or the {@code Meter} that a job gave. Several series may add to one of their rows. */
+    private final Map<Object, SeriesCells> byKey = new LinkedHashMap<>();
+
+    Tally(RowAllowance allowance, Names names) {
         this.allowance = allowance;
+        this.names = names;
+        own = new SeriesCells(names, null, waiting);
     }
 
     /** Where to write a row that is to be added by name. */
@@ -53,38 +62,62 @@ final class Tally {
         return byName.size() - between;
     }
 
-    void prefetch(int[] series, int count) {
-        if (cells != null) {
-            cells.prefetch(series, count);
-        }
-    }
-
     /** Between events only. From now on, series are numbered as in these names. */
-    void numberBy(Names names) {
-        SeriesCells old = cells;
-        if (old != null && !old.names.equals(names)) {
-            old.writeTo(() -> {
-                mergeIfMany();
-                return waiting;
-            });
-        }
-        cells = old != null && old.names.equals(names) ? old : new SeriesCells(names);
+    void numberBy(Names current) {
+        own.writeTo(this::nextByName);
+        mergeKeys();
+        names = current;
+        own = new SeriesCells(current, null, waiting);
     }
 
-    void add(Names names, int series, Amount amount) {
-        if (cells != null && cells.names.equals(names) && series < SeriesCells.MAX_NAMES && amount.isNarrow()) {
-            cells.add(series, amount, waiting);
+    private Encoder nextByName() {
+        mergeIfMany();
+        return waiting;
+    }
+
+    /** Whether an addition fits a cell. Parked events have names of their own. */
+    boolean numbers(Names from, int series, Amount amount) {
+        return from.equals(names) && series < SeriesCells.MAX_NAMES && amount.isNarrow();
+    }
+
+    /** To the series' own meter. */
+    void add(Names from, int series, Amount amount) {
+        if (numbers(from, series, amount)) {
+            own.add(series, amount);
         } else {
-            RowReader.write(waiting, names.array(), names.offset(series), names.length(series), 1, amount);
+            RowReader.write(waiting, from.array(), from.offset(series), from.length(series), 1, amount);
         }
+    }
+
+    /** Null if it has too many keys to take another. */
+    @Nullable
+    SeriesCells cellsOf(Object meter, Function<Object, SeriesCells.Key> spelling) {
+        SeriesCells cells = byKey.get(meter);
+        if (cells == null && byKey.size() < MOST_KEYS) {
+            cells = new SeriesCells(names, spelling.apply(meter), waiting);
+            byKey.put(meter, cells);
+        }
+        return cells;
+    }
+
+    /** Moves the sums of other meters than a series' own to the rows by name, and adds all that waits. */
+    void mergeKeys() {
+        byKey.values().forEach(cells -> cells.writeTo(this::nextByName));
+        byKey.clear();
+        merge(0);
     }
 
     long memoryBytes() {
-        return byName.size() == 0 ? 0 : byName.memoryBytes();
+        long bytes = byName.size() == 0 ? 0 : byName.memoryBytes();
+        for (SeriesCells cells : byKey.values()) {
+            bytes += cells.memoryBytes();
+        }
+        return bytes;
     }
 
     /** Between events only, since an event's rows are counted in the table. */
     void spill(RowFiles.Draft file) {
+        mergeKeys();
         spilled.add(SpilledRows.of(byName, file));
         byName = new RowTable();
     }
@@ -96,10 +129,8 @@ final class Tally {
 
     void writeTo(CommitWriter commit, long windowStartS) {
         spilled.forEach(rows -> rows.writeTo(commit, windowStartS));
-        if (cells != null) {
-            cells.writeTo(() -> commit.row(windowStartS));
-        }
-        merge(0);
+        own.writeTo(() -> commit.row(windowStartS));
+        mergeKeys();
         byName.forEach(row -> byName.write(row, commit.row(windowStartS)));
     }
 }
