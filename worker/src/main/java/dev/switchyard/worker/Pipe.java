@@ -33,6 +33,8 @@ public final class Pipe {
         ENTRY,
         /** To the worker, straight after some entries of one run: start on them. Its number is their bytes in the log. */
         COMPUTE,
+        /** To the worker: as {@code COMPUTE}, for the entries that came last, which were another run's. */
+        COMPUTE_SAME,
         CLOSE,
         /** From the worker: the path of its {@link SharedBuffer}. */
         READY,

@@ -46,11 +46,13 @@ final class Runner implements Runnable {
         }
     }
 
+    private record Order(Message message, List<Message> entries) {}
+
     private final WorkerMessages.Setup setup;
     private final AtomicInteger allRuns;
     private final JobThreads threads;
     private final Consumer<Message> out;
-    private final BlockingQueue<List<Message>> queue = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Order> queue = new LinkedBlockingQueue<>();
     private final Map<Long, Run> runs = new HashMap<>();
     private volatile @Nullable Run running;
     private final AtomicLong entries = new AtomicLong();
@@ -74,19 +76,20 @@ final class Runner implements Runnable {
         threads = new LoadedThreads(jobs::create, maxParts, System::nanoTime);
     }
 
-    void submit(List<Message> messages) {
-        queue.add(messages);
+    void submit(Message order, List<Message> entries) {
+        queue.add(new Order(order, entries));
     }
 
     @Override
     public void run() {
         try {
             while (true) {
-                List<Message> messages = queue.take();
+                Order order = queue.take();
                 setBusy(true);
-                for (Message message : messages) {
-                    take(message);
+                for (Message entry : order.entries) {
+                    apply(order.message.attempt(), entry);
                 }
+                take(order.message);
                 setBusy(false);
             }
         } catch (InterruptedException e) {
@@ -97,8 +100,7 @@ final class Runner implements Runnable {
     private void take(Message message) {
         switch (message.kind()) {
             case OPEN -> open(WorkerMessages.Open.decode(message.body()));
-            case ENTRY -> apply(message);
-            case COMPUTE -> credit(message);
+            case COMPUTE, COMPUTE_SAME -> credit(message);
             case MARK -> out.accept(message);
             case CLOSE -> end(message.attempt());
             default -> {}
@@ -130,8 +132,8 @@ final class Runner implements Runnable {
         }
     }
 
-    private void apply(Message entry) {
-        Run run = runs.get(entry.attempt());
+    private void apply(long attempt, Message entry) {
+        Run run = runs.get(attempt);
         if (run == null) {
             return;
         }
@@ -149,7 +151,7 @@ final class Runner implements Runnable {
                 throw e;
             }
             Thread.interrupted(); // The job may have left it set, and the other runs are not to blame.
-            end(entry.attempt());
+            end(attempt);
         } finally {
             running = null;
         }

@@ -70,14 +70,15 @@ public final class WorkerMain {
         // Loading runs the job's code, which may hang. This thread must go on reading, to see the node die.
         CompletableFuture<Runners> loaded = new CompletableFuture<>();
         new Thread(() -> load(setup, loaded), "load").start();
+        List<Message> lastEntries = List.of();
         while (true) {
-            List<Message> messages = new ArrayList<>();
-            Message last;
-            do {
-                last = pipe.read();
-                messages.add(last);
-            } while (last.kind() == Kind.ENTRY);
-            runnerFor(last, loaded.join()).submit(messages);
+            List<Message> entries = new ArrayList<>();
+            Message order = pipe.read();
+            for (; order.kind() == Kind.ENTRY; order = pipe.read()) {
+                entries.add(order);
+            }
+            lastEntries = order.kind() == Kind.COMPUTE ? entries : lastEntries;
+            runnerFor(order, loaded.join()).submit(order, order.kind() == Kind.COMPUTE_SAME ? lastEntries : entries);
         }
     }
 

@@ -58,9 +58,6 @@ final class GuestLane implements LaneWorker {
     }
 
     @Override
-    public void look(long nowMs) {}
-
-    @Override
     public void stop() {
         host.dismiss(lane);
     }

@@ -16,7 +16,16 @@ interface LaneWorker {
 
     WorkerReport report();
 
-    void look(long nowMs);
+    /** Starts or stops what is due. */
+    default void look(long nowMs) {}
+
+    /** Whether nothing will be due until it says that something has changed. */
+    default boolean isSettled() {
+        return true;
+    }
+
+    /** Once a second. It counts calls and not time, so that a paused machine is not taken for a silent worker. */
+    default void watch() {}
 
     void stop();
 }

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 /** Keeps one lane's worker process running with one build. */
 final class Supervised implements LaneWorker {
     private static final Logger LOG = LoggerFactory.getLogger(Supervised.class);
-    private static final int SILENT_LOOKS = 15 * Workers.LOOKS_PER_SECOND;
-    private static final int LOADING_LOOKS = 60 * Workers.LOOKS_PER_SECOND;
+    private static final int SILENT_LOOKS = 15;
+    private static final int LOADING_LOOKS = 60;
     private static final long MAX_PAUSE_MS = 10_000;
     private static final long STUCK_PAUSE_MS = 5_000;
 
@@ -37,7 +37,7 @@ final class Supervised implements LaneWorker {
     private final Settings settings;
     private final ClusterLink link;
     private final LateUses lateUses;
-    private final Runnable onReady;
+    private final Runnable onChange;
     private @Nullable CompletableFuture<Path> jar;
     private long startedMs;
     private long pauseMs;
@@ -54,13 +54,13 @@ final class Supervised implements LaneWorker {
     private volatile WorkerReport.@Nullable Stuck failedStart;
     private final AtomicInteger crashes = new AtomicInteger();
 
-    Supervised(Lane lane, Build build, Settings settings, ClusterLink link, LateUses lateUses, Runnable onReady) {
+    Supervised(Lane lane, Build build, Settings settings, ClusterLink link, LateUses lateUses, Runnable onChange) {
         this.lateUses = lateUses;
         this.lane = lane;
         this.build = build;
         this.settings = settings;
         this.link = link;
-        this.onReady = onReady;
+        this.onChange = onChange;
     }
 
     /**
@@ -125,9 +125,6 @@ final class Supervised implements LaneWorker {
         } else if (running.isReady()) {
             loadError = null;
             failedStart = null;
-            killIfSilentFor(SILENT_LOOKS, running);
-        } else {
-            killIfSilentFor(LOADING_LOOKS, running);
         }
     }
 
@@ -139,8 +136,15 @@ final class Supervised implements LaneWorker {
         }
     }
 
-    private void killIfSilentFor(int looks, WorkerProcess running) {
-        if (running.look() > looks) {
+    @Override
+    public boolean isSettled() {
+        return predecessor == null && (loaded() != null || lateUses.of(build) != null);
+    }
+
+    @Override
+    public void watch() {
+        WorkerProcess running = process;
+        if (running != null && running.look() > (running.isReady() ? SILENT_LOOKS : LOADING_LOOKS)) {
             running.kill();
         }
     }
@@ -164,10 +168,11 @@ final class Supervised implements LaneWorker {
                 started.keepsDying();
             }
             process = started;
+            started.ended().thenRun(onChange);
             started.ready().whenComplete((ready, failure) -> {
                 if (failure == null) {
                     hasLoaded = true;
-                    onReady.run();
+                    onChange.run();
                 } else {
                     stopPredecessor();
                 }

@@ -1,5 +1,6 @@
 package dev.switchyard.server.worker;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.feed.LogEntry;
@@ -58,6 +59,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
 
     private final Map<Long, Run> runs = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private final CompletableFuture<Void> over = new CompletableFuture<>();
     private final AtomicInteger silentLooks = new AtomicInteger();
     private final Thread writer;
     private volatile @Nullable String loadError;
@@ -163,6 +165,11 @@ public final class WorkerProcess implements Worker, AutoCloseable {
         return runs.isEmpty();
     }
 
+    /** Completes once its runs have been told. */
+    CompletableFuture<Void> ended() {
+        return over;
+    }
+
     boolean hasEnded() {
         return ended;
     }
@@ -193,15 +200,32 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     }
 
     private void write() {
+        List<Message> lastFed = List.of();
         try {
             while (true) {
-                for (Message message : outbox.take()) {
+                List<Message> next = outbox.take();
+                for (Message message : isRepeat(next, lastFed) ? again(next) : next) {
                     pipe.write(trimmed(message), message.kind() != Kind.ENTRY && outbox.isEmpty());
                 }
+                lastFed = next.get(next.size() - 1).kind() == Kind.COMPUTE ? next : lastFed;
             }
         } catch (IOException | InterruptedException | MalformedException e) {
             kill();
         }
+    }
+
+    /** An owner and its guest are mostly fed the same entries, one straight after the other. */
+    private static boolean isRepeat(List<Message> next, List<Message> lastFed) {
+        return next.size() > 1
+                && next.size() == lastFed.size()
+                && IntStream.range(0, next.size() - 1)
+                        .allMatch(i -> next.get(i).number() == lastFed.get(i).number()
+                                && next.get(i).body().equals(lastFed.get(i).body()));
+    }
+
+    private static List<Message> again(List<Message> fed) {
+        Message compute = fed.get(fed.size() - 1);
+        return List.of(new Message(Kind.COMPUTE_SAME, compute.attempt(), compute.number(), Bytes.EMPTY));
     }
 
     private Message trimmed(Message message) {
@@ -228,6 +252,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
             outbox.clear();
             ready.completeExceptionally(new IOException(Objects.requireNonNullElse(loadError, "the worker died")));
             runs.keySet().forEach(attempt -> fail(attempt, causeOfDeath));
+            over.complete(null);
         }
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's worker processes: one for each version. Its other lanes run while a log here wants them, in that process if they can. */
 public final class Workers implements AutoCloseable {
-    static final int LOOKS_PER_SECOND = 10;
+    private static final long UNSETTLED_LOOK_MS = 100;
     private static final long IDLE_SHADOW_MS = 30_000;
 
     /** A node that is slow to catch up may yet win an election, and windows would then wait for its workers. */
@@ -30,7 +30,12 @@ public final class Workers implements AutoCloseable {
     private final Map<Lane, LaneWorker> lanes = new ConcurrentHashMap<>();
     private final Map<Lane, Long> shadowsWantedAtMs = new ConcurrentHashMap<>();
 
+    private volatile Map<String, Build> builds = Map.of();
     private boolean released;
+    private boolean looksSoon;
+
+    /** Does nothing until they are started. */
+    private volatile Runnable look = () -> {};
 
     public Workers(Settings settings, Path dataFolder) {
         this.settings = settings;
@@ -43,20 +48,33 @@ public final class Workers implements AutoCloseable {
 
     /**
      * @param needed at first false for a node that only catches up, where a JVM's start would take CPU from that
-     * @param onReady runs whenever a process becomes ready
+     * @param onReady runs whenever a process becomes ready, or ends
      */
     public void start(ClusterLink link, BooleanSupplier needed, Runnable onReady) {
         long latestMs = Loop.nowMs() + MOST_HOLD_MS;
-        loop.every(1000 / LOOKS_PER_SECOND, () -> {
+        Runnable onChange = () -> {
+            loop.execute(look);
+            onReady.run();
+        };
+        look = () -> {
             released = released || Loop.nowMs() > latestMs || needed.getAsBoolean();
-            look(link, onReady);
+            look(link, onChange);
+        };
+        link.onChange(() -> {
+            if (!link.builds().equals(builds)) {
+                loop.execute(look);
+            }
+        });
+        loop.every(1000, () -> {
+            lanes.values().forEach(LaneWorker::watch);
+            look.run();
         });
     }
 
     /** The lane's process, if it is ready. Asking keeps a shadow's process alive. */
     public @Nullable WorkerProcess want(Lane lane) {
-        if (lane.shadow()) {
-            shadowsWantedAtMs.put(lane, Loop.nowMs());
+        if (lane.shadow() && shadowsWantedAtMs.put(lane, Loop.nowMs()) == null) {
+            loop.execute(look);
         }
         LaneWorker worker = lanes.get(lane);
         return worker == null ? null : worker.ready();
@@ -77,10 +95,10 @@ public final class Workers implements AutoCloseable {
                 .toList();
     }
 
-    private void look(ClusterLink link, Runnable onReady) {
+    private void look(ClusterLink link, Runnable onChange) {
         long nowMs = Loop.nowMs();
         shadowsWantedAtMs.values().removeIf(wantedMs -> nowMs - wantedMs > IDLE_SHADOW_MS);
-        Map<String, Build> builds = link.builds();
+        builds = link.builds();
         lanes.forEach((lane, worker) -> {
             if (!builds.containsKey(lane.version()) || (lane.shadow() && !shadowsWantedAtMs.containsKey(lane))) {
                 lanes.remove(lane);
@@ -88,16 +106,23 @@ public final class Workers implements AutoCloseable {
             }
         });
         builds.forEach((version, build) -> {
-            Function<Lane, Supervised> apart = lane -> new Supervised(lane, build, settings, link, lateUses, onReady);
+            Function<Lane, Supervised> apart = lane -> new Supervised(lane, build, settings, link, lateUses, onChange);
             Supervised owner = keepOwner(Lane.owner(version), build, apart, nowMs);
             for (Lane lane : shadowsWantedAtMs.keySet()) {
                 if (lane.version().equals(version)) {
-                    keepOther(lane, owner, apart, onReady);
+                    keepOther(lane, owner, apart, onChange);
                 }
             }
         });
         if (released) {
             lanes.values().forEach(worker -> worker.look(nowMs));
+        }
+        if (!looksSoon && !lanes.values().stream().allMatch(LaneWorker::isSettled)) {
+            looksSoon = true;
+            loop.after(UNSETTLED_LOOK_MS, () -> {
+                looksSoon = false;
+                look.run();
+            });
         }
     }
 
@@ -115,7 +140,7 @@ public final class Workers implements AutoCloseable {
     }
 
     /** After a patch the old build stops at once, since its totals would count against the new one. */
-    private void keepOther(Lane lane, Supervised owner, Function<Lane, Supervised> apart, Runnable onReady) {
+    private void keepOther(Lane lane, Supervised owner, Function<Lane, Supervised> apart, Runnable onChange) {
         LaneWorker earlier = lanes.get(lane);
         boolean asGuest = GuestLane.suits(lane) && owner.takesGuests();
         if (earlier == null || !earlier.build().equals(owner.build())) {
@@ -123,7 +148,7 @@ public final class Workers implements AutoCloseable {
             if (earlier != null) {
                 earlier.stop();
             }
-            onReady.run();
+            onChange.run();
         } else if (earlier instanceof GuestLane guest && !asGuest) {
             Supervised own = apart.apply(lane);
             lanes.put(lane, own);

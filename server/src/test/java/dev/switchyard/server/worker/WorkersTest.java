@@ -1,5 +1,18 @@
 package dev.switchyard.server.worker;
 
+import dev.switchyard.core.feed.LogEntry;
+import dev.switchyard.core.feed.RunListener;
+import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.Backfill;
+import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.timeline.Advance;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.worker.Task;
+import dev.switchyard.core.worker.WorkerReport;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.timeline.Lane;
@@ -25,7 +38,7 @@ class WorkersTest {
         ClusterLink link = (ClusterLink) Proxy.newProxyInstance(
                 ClusterLink.class.getClassLoader(),
                 new Class<?>[] {ClusterLink.class},
-                (proxy, method, arguments) -> Map.of("v1", build));
+                (proxy, method, arguments) -> method.getName().equals("builds") ? Map.of("v1", build) : null);
         try (Workers workers = new Workers(Settings.of(List.of(60L), 900, 300, 2, 1), data)) {
             workers.start(link, () -> true, () -> {});
             WorkerProcess shared = next(workers, SHADOW, null);
@@ -44,6 +57,44 @@ class WorkersTest {
                 Thread.sleep(5);
             }
         }
+    }
+
+    @Test
+    void twoLanesThatAreFedTheSameEntriesBothComputeThem() throws Exception {
+        Settings settings = Settings.of(List.of(60L), 900, 300, 2, 1);
+        List<LogEntry> log = List.of(
+                new LogEntry(0, new PartitionEntry.Barrier(0).encode()),
+                tick(1, new Advance(0, 0, List.of(Epoch.first("v1")), new long[] {1_800_000_000})));
+        BlockingQueue<Commit> commits = new LinkedBlockingQueue<>();
+        try (WorkerProcess worker = new WorkerProcess("test", settings, build, null, late -> {})) {
+            worker.ready().join();
+            worker.open(new Task(OWNER, 0, 0, 1, null), Checkpoint.START, new Commits(commits));
+            worker.open(new Task(SHADOW, 0, 0, 2, null), Checkpoint.START, new Commits(commits));
+            worker.feed(1, log);
+            worker.feed(2, log);
+            assertThat(List.of(commits.take().lane(), commits.take().lane())).containsOnly(OWNER, SHADOW);
+        }
+    }
+
+    private static LogEntry tick(long index, Advance advance) {
+        return new LogEntry(
+                index, new PartitionEntry.Batch(0, 0, 0, 0, advance, List.of(), EventBlock.EMPTY, Backfill.NONE).encode());
+    }
+
+    private record Commits(BlockingQueue<Commit> made) implements RunListener {
+        @Override
+        public void committed(Commit chunk) {
+            made.add(chunk);
+        }
+
+        @Override
+        public void credited(long bytes) {}
+
+        @Override
+        public void reachedMark() {}
+
+        @Override
+        public void ended(WorkerReport.@Nullable Stuck stuck) {}
     }
 
     private static WorkerProcess next(Workers workers, Lane lane, @Nullable WorkerProcess before)
