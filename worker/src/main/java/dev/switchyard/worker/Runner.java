@@ -176,9 +176,7 @@ final class Runner implements Runnable {
         if (run == null || event == null) {
             return false;
         }
-        WorkerReport.Stuck stuck = new WorkerReport.Stuck(
-                run.task.partition(), event.tenant(), event.meter(), event.source(), event.id(), event.time(), error);
-        send(run, stuck);
+        send(run, WorkerReport.Stuck.on(run.task.partition(), event, error));
         return true;
     }
 

@@ -127,7 +127,9 @@ public final class BlockReader {
     public long inBuckets(int from, long[] set) {
         char[] buckets = names.series().buckets();
         long bits = 0;
-        for (int event = Math.min(stretchEnd, stretchStart + from + Long.SIZE) - 1; event >= stretchStart + from; event--) {
+        for (int event = Math.min(stretchEnd, stretchStart + from + Long.SIZE) - 1;
+                event >= stretchStart + from;
+                event--) {
             int bucket = buckets[series.getInt(event)];
             bits = 2 * bits + ((set[bucket >>> 6] >>> bucket) & 1);
         }

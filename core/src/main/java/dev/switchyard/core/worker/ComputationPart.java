@@ -1,7 +1,7 @@
 package dev.switchyard.core.worker;
 
-import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.block.Names;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.job.Job;
@@ -69,7 +69,8 @@ final class ComputationPart {
             } else {
                 processChosen(event, view, meters);
             }
-            if (spill != null && (allowance.hasGrownBy(ROWS_BETWEEN_LOOKS) || ++stretches % STRETCHES_BETWEEN_LOOKS == 0)) {
+            if (spill != null
+                    && (allowance.hasGrownBy(ROWS_BETWEEN_LOOKS) || ++stretches % STRETCHES_BETWEEN_LOOKS == 0)) {
                 keepWithin(spill);
             }
         }

@@ -1,7 +1,5 @@
 package dev.switchyard.core.worker;
 
-import java.util.Arrays;
-import java.util.function.Function;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.rows.KeyWriter;
 import dev.switchyard.core.rows.RowState;
@@ -13,7 +11,9 @@ import dev.switchyard.job.internal.Rules;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a job's additions for the event at which a reader stands. */
@@ -165,7 +165,9 @@ final class MeterSink implements Meters {
         if (!allowance.isNeeded()) {
             allowance.need();
             newRows += mergeWaiting()
-                    + (int) Arrays.stream(numberedMeters, 0, numbered).distinct().count();
+                    + (int) Arrays.stream(numberedMeters, 0, numbered)
+                            .distinct()
+                            .count();
             tally.mergeKeys();
         }
     }

@@ -1,8 +1,5 @@
 package dev.switchyard.core.worker;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.Function;
 import dev.switchyard.core.block.Names;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
@@ -11,7 +8,10 @@ import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

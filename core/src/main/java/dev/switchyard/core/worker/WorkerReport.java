@@ -1,5 +1,6 @@
 package dev.switchyard.core.worker;
 
+import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.job.internal.JobCall;
 import java.time.Instant;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether the process runs and has loaded and configured the build
  * @param loadError why the build cannot be loaded or configured, if it cannot
  * @param crashes how often the process has died or hung, with this build, while the node stayed up
- * @param stuck the events that the job cannot get past, at most one a partition
+ * @param stuck the events that the job cannot get past, at most one a log
  * @param busyShare the share of the last few seconds that its busiest thread spent computing, 0 to 1
  */
 public record WorkerReport(
@@ -27,6 +28,11 @@ public record WorkerReport(
     public record Stuck(
             int partition, String tenant, String meter, String source, String id, Instant time, String error) {
         public static final String IN_BACKFILL = "in a backfill: ";
+
+        /** For the event at which a reader stands. */
+        public static Stuck on(int partition, BlockReader event, String error) {
+            return new Stuck(partition, event.tenant(), event.meter(), event.source(), event.id(), event.time(), error);
+        }
 
         /** For a failure outside any event, which was noticed at this time. */
         public static Stuck withoutEvent(int partition, Instant time, String error) {
@@ -49,7 +55,7 @@ public record WorkerReport(
 
         /** To follow the name of what is stuck. */
         public String inOneLine() {
-            String where = hasEvent() ? " on event " + id + " of tenant " + tenant + " in partition " + partition : "";
+            String where = hasEvent() ? " on event " + id + " of tenant " + tenant + " in log " + partition : "";
             return "fails" + where + ": " + error.lines().findFirst().orElse("");
         }
     }

@@ -42,7 +42,7 @@ final class NodeFeedHost implements FeedHost {
         if (stuck == null) {
             stuckLanes.remove(lane);
         } else if (stuckLanes.add(lane)) {
-            LOG.warn("{} is stuck in partition {}: {}", lane, partition, Json.MAPPER.valueToTree(stuck));
+            LOG.warn("{} is stuck in log {}: {}", lane, partition, Json.MAPPER.valueToTree(stuck));
         }
         workers.setStuck(lane, partition, stuck);
     }

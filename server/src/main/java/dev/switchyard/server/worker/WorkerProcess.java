@@ -1,6 +1,5 @@
 package dev.switchyard.server.worker;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.feed.LogEntry;
@@ -38,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One child JVM that runs one build. Any thread may call it, and none is ever blocked by the child. */
@@ -316,9 +316,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
                 LockSupport.parkNanos(ROOM_LOOK_NS);
             }
         } catch (MalformedException e) {
-            fail(
-                    message.attempt(),
-                    "its commit for partition " + run.task.partition() + " was refused: " + e.getMessage());
+            fail(message.attempt(), "its commit for log " + run.task.partition() + " was refused: " + e.getMessage());
         }
     }
 

@@ -1,28 +1,28 @@
 package dev.switchyard.server.worker;
 
-import dev.switchyard.core.feed.LogEntry;
-import dev.switchyard.core.feed.RunListener;
-import dev.switchyard.core.partition.PartitionEntry;
-import dev.switchyard.core.partition.Checkpoint;
-import dev.switchyard.core.partition.Backfill;
-import dev.switchyard.core.block.EventBlock;
-import dev.switchyard.core.timeline.Advance;
-import dev.switchyard.core.timeline.Epoch;
-import dev.switchyard.core.rows.Commit;
-import dev.switchyard.core.worker.Task;
-import dev.switchyard.core.worker.WorkerReport;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.feed.LogEntry;
+import dev.switchyard.core.feed.RunListener;
+import dev.switchyard.core.partition.Backfill;
+import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.Advance;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.Task;
+import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,7 +78,8 @@ class WorkersTest {
 
     private static LogEntry tick(long index, Advance advance) {
         return new LogEntry(
-                index, new PartitionEntry.Batch(0, 0, 0, 0, advance, List.of(), EventBlock.EMPTY, Backfill.NONE).encode());
+                index,
+                new PartitionEntry.Batch(0, 0, 0, 0, advance, List.of(), EventBlock.EMPTY, Backfill.NONE).encode());
     }
 
     private record Commits(BlockingQueue<Commit> made) implements RunListener {

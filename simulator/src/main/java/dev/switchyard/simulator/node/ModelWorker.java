@@ -21,6 +21,8 @@ final class ModelWorker implements Worker {
     /** Often so few that feeds must wait, and catch up from the stored log. */
     private final int maxUncreditedBytes;
 
+    private final boolean busy;
+
     private long diesAtMs = Long.MAX_VALUE;
 
     /** It keeps its open runs in the map, by attempt. */
@@ -29,6 +31,7 @@ final class ModelWorker implements Worker {
         this.lane = lane;
         this.build = build;
         this.runs = runs;
+        busy = node.machine.world.chance(0.3);
         maxUncreditedBytes = node.machine.world.oneOf(List.of(6_000, 60_000, 6_000_000));
     }
 
@@ -68,7 +71,7 @@ final class ModelWorker implements Worker {
 
     @Override
     public boolean isBusy() {
-        return false;
+        return busy;
     }
 
     @Override

@@ -114,14 +114,7 @@ final class WorkerRun {
             }
         } catch (BillingJob.Bug bug) {
             BlockReader event = Objects.requireNonNull(computation.current());
-            end(new WorkerReport.Stuck(
-                    task.partition(),
-                    event.tenant(),
-                    event.meter(),
-                    event.source(),
-                    event.id(),
-                    event.time(),
-                    bug.toString()));
+            end(WorkerReport.Stuck.on(task.partition(), event, bug.toString()));
         }
     }
 
