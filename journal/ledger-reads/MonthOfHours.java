@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
  *
  * <pre>
  * java MonthOfHours.java write FILE          # 744 sealed hours of 40,000 tenants, each amended 900 times
- * switchyard up --await-restore --dir DIR && switchyard restore FILE --nothing-lost --dir DIR
+ * switchyard up --await-restore --stock-job --dir DIR && switchyard restore FILE --nothing-lost --dir DIR
  * java MonthOfHours.java read URL TOKEN 600  # while switchyard load runs, within the same hour
  * </pre>
  */

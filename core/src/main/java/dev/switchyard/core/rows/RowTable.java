@@ -55,6 +55,10 @@ public final class RowTable {
         return rows.memoryBytes() + (long) Long.BYTES * slots.length + (long) Integer.BYTES * firstInBucket.length;
     }
 
+    int memoryBytes(int row) {
+        return rows.after(row) - row;
+    }
+
     /** See {@link RowState#set}. */
     public void add(byte[] series, int offset, int length, long count, Amount amount) {
         add(series, offset, length, added.set(count, amount));
@@ -171,7 +175,16 @@ public final class RowTable {
 
     /** Visits the rows in an order that depends only on the order of the adds. */
     public void forEach(IntConsumer visitor) {
-        for (int row = 0; row < rows.end(); row = rows.after(row)) {
+        forEachSince(0, visitor);
+    }
+
+    /** Where the next new row will be. It grows by each row's {@link #memoryBytes(int)}. */
+    public int mark() {
+        return rows.end();
+    }
+
+    void forEachSince(int mark, IntConsumer visitor) {
+        for (int row = mark; row < rows.end(); row = rows.after(row)) {
             if (!rows.hasMoved(row)) {
                 visitor.accept(row);
             }
