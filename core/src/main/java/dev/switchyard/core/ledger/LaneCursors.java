@@ -76,7 +76,8 @@ final class LaneCursors {
 
     /** Takes a chunk of the next commit. If that makes it whole, returns its earlier chunks, which last until {@link #unstage}. */
     @Nullable
-    StagedCommit stage(Commit chunk, RowSpace space) {
+    StagedCommit stage(Chunk whole, RowSpace space) {
+        Commit chunk = whole.commit();
         StagedCommit earlier = staged.get(chunk.partition());
         if (earlier == null || !earlier.isOf(chunk)) {
             if (chunk.chunk() != 0) {
@@ -91,7 +92,7 @@ final class LaneCursors {
         if (chunk.last()) {
             return earlier;
         }
-        earlier.add(chunk);
+        earlier.add(whole);
         staged.put(chunk.partition(), earlier);
         return null;
     }

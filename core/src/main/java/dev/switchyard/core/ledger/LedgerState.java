@@ -84,13 +84,29 @@ public final class LedgerState {
         space.limit(bytes);
     }
 
+    /** An entry that has been decoded, and its rows grouped. That is most of its cost, and needs no state. */
+    public static final class Prepared {
+        private final LedgerEntry entry;
+        private final List<Chunk> chunks;
+
+        public Prepared(Bytes bytes) {
+            entry = LedgerEntry.decode(bytes);
+            chunks =
+                    entry.commits().stream().map(Chunk::of).map(Chunk::prepared).toList();
+        }
+    }
+
     public void apply(Bytes bytes) {
-        LedgerEntry entry = LedgerEntry.decode(bytes);
+        apply(new Prepared(bytes));
+    }
+
+    public void apply(Prepared prepared) {
+        LedgerEntry entry = prepared.entry;
         Advance advance = entry.advance();
         if (advance != null && advance.joins(timeS(), epoch())) {
             advance(advance);
         }
-        entry.commits().forEach(this::take);
+        prepared.chunks.forEach(this::take);
         entry.reports().forEach(rootDesk::take);
         entry.root().forEach(everywhere -> shardDesk().followRoot(everywhere));
         if (entry.movesCursors()) {
@@ -127,7 +143,8 @@ public final class LedgerState {
         }
     }
 
-    private void take(Commit chunk) {
+    private void take(Chunk whole) {
+        Commit chunk = whole.commit();
         LaneCursors cursors = progress.lanes().get(chunk.lane());
         // Before its tick, the epochs that decide its rows may be missing.
         if (!progress.holds(chunk.partition())
@@ -138,14 +155,13 @@ public final class LedgerState {
             ignoredCommits += chunk.last() ? 1 : 0;
             return;
         }
-        StagedCommit earlier = cursors.stage(chunk, space);
+        StagedCommit earlier = cursors.stage(whole, space);
         if (earlier == null) {
             return;
         }
         // The earlier chunks are read twice, since they may not fit in memory together.
         List<Checked> shares = new ArrayList<>();
-        if (earlier.chunks().filter(each -> !check(each, new ArrayList<>())).next() == null
-                && check(Chunk.of(chunk), shares)) {
+        if (earlier.chunks().filter(each -> !check(each, new ArrayList<>())).next() == null && check(whole, shares)) {
             earlier.chunks().forEach(each -> {
                 List<Checked> own = new ArrayList<>();
                 each.blocks().forEach(block -> divide(each.commit(), block, own));

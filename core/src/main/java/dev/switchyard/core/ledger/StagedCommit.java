@@ -12,8 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The chunks of a commit whose last is still to come. Each is grouped as it arrives, so that the last one keeps no read
- * waiting. Those for which the heap has no room wait in files.
+ * The chunks of a commit whose last is still to come. Those for which the heap has no room wait in files.
  */
 final class StagedCommit {
     /** It has one of the two. */
@@ -49,12 +48,13 @@ final class StagedCommit {
         return chunks.size();
     }
 
-    void add(Commit chunk) {
+    void add(Chunk whole) {
+        Commit chunk = whole.commit();
         // Its rows, and their grouped copy.
         long bytes = 2L * chunk.bytes();
         if (space.tryStage(bytes)) {
             heapBytes += bytes;
-            keep(new Kept(Chunk.of(chunk).prepared(), null), chunk);
+            keep(new Kept(whole, null), chunk);
         } else {
             Encoder out = new Encoder(chunk.bytes());
             chunk.write(out);
@@ -93,7 +93,7 @@ final class StagedCommit {
         StagedCommit staged = new StagedCommit(space);
         for (int left = in.getInt(); left > 0; left--) {
             if (space.hasRowsInline() || in.getBoolean()) {
-                staged.add(Commit.read(in));
+                staged.add(Chunk.of(Commit.read(in)));
             } else {
                 Kept kept = new Kept(null, FileRun.read(in, space.files()));
                 staged.keep(kept, kept.chunk().commit());

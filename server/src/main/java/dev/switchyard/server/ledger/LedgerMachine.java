@@ -125,8 +125,9 @@ final class LedgerMachine implements ReplicatedMachine {
 
     @Override
     public void apply(long index, Bytes entry) {
+        LedgerState.Prepared prepared = new LedgerState.Prepared(entry); // Reads go on meanwhile.
         loop.awaitOnEitherThread(() -> {
-            state().apply(entry);
+            state().apply(prepared);
             poll();
             // A snapshot would queue behind the windows that are being stored, and hold up other writes meanwhile.
             boolean waits = replica.hasMemberBehind()

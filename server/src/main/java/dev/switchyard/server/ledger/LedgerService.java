@@ -52,7 +52,7 @@ public final class LedgerService {
         serve(peerPort, LedgerWire.COMMIT, LedgerService::commit);
         AdjustmentQuestions.byMethod().forEach((method, parse) -> serve(peerPort, method, parse));
         serve(peerPort, LedgerWire.REPORT, in -> report(in.getJson(ShardReport.class)));
-        serve(peerPort, LedgerWire.WINDOWS, in -> windows(in.getJson(WindowsQuery.class)));
+        serve(peerPort, LedgerWire.WINDOWS, in -> windows(WindowsQuery.read(in)));
         serve(peerPort, LedgerWire.SHARD_ROWS, in -> shardRows(in.getJson(RowsQuery.class)));
         serve(peerPort, LedgerWire.NEXT_PAGE, in -> nextPage(in.getFixed()));
         serve(peerPort, LedgerWire.CHANGES, in -> changes(in.getJson(ChangesQuery.class)));

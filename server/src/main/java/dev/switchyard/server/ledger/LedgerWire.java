@@ -44,7 +44,23 @@ final class LedgerWire {
     static final int ADJUSTMENT_CUT = 83;
     static final int ADJUSTMENT_FRAMES = 84;
 
-    record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages, boolean summed) {}
+    record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages, boolean summed) {
+        /** Not as JSON, which would be a tenth of a tenant's read. */
+        void write(Encoder out) {
+            out.putVarint(first.sizeS()).putSigned(first.startS()).putVarint(count);
+            rows.write(out).putVarint(waitMs).putBoolean(manyPages).putBoolean(summed);
+        }
+
+        static WindowsQuery read(Decoder in) {
+            return new WindowsQuery(
+                    new Window(in.getVarint(), in.getSigned()),
+                    in.getInt(),
+                    Selection.read(in),
+                    in.getVarint(),
+                    in.getBoolean(),
+                    in.getBoolean());
+        }
+    }
 
     record RowsQuery(List<AsOf> windows, Selection rows, boolean manyPages, boolean summed) {}
 

@@ -60,7 +60,7 @@ final class WindowFetch {
 
     private CompletableFuture<List<WindowRead>> ask(WindowsQuery query, long untilMs) {
         WindowItems root = new WindowItems(this::take);
-        return calls.call(GroupId.LEDGER, LedgerWire.WINDOWS, out -> out.putJson(query), query.waitMs(), page -> page)
+        return calls.call(GroupId.LEDGER, LedgerWire.WINDOWS, query::write, query.waitMs(), page -> page)
                 .thenCompose(page -> follow(GroupId.LEDGER, page, root))
                 .thenCompose(reads -> addShards(query, reads, untilMs));
     }

@@ -42,7 +42,7 @@ final class WindowItems {
                 .flatMap(i -> {
                     Encoder head = new Encoder();
                     if (i < owners.size() && (i == 0 || !owners.get(i).equals(owners.get(i - 1)))) {
-                        owners.get(i).ifPresent(epoch -> head.putByte(OWNERS).putJson(epoch));
+                        owners.get(i).ifPresent(epoch -> head.putByte(OWNERS).putBytes(EpochForms.encode(epoch)));
                     }
                     WindowScan scan = windows.get(i).get();
                     scan.head().write(head.putByte(HEAD));
@@ -60,7 +60,7 @@ final class WindowItems {
     void read(Decoder in) {
         while (in.hasMore()) {
             switch (in.getByte()) {
-                case OWNERS -> owners = in.getJson(Epoch.class);
+                case OWNERS -> owners = EpochForms.decode(in.getBytes());
                 case HEAD -> reads.add(new WindowRead(WindowRows.read(in), owners));
                 default -> blocks.accept(in.getBytes(), reads.size() - 1);
             }

@@ -5,6 +5,8 @@ import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
@@ -26,6 +28,21 @@ public record Selection(@Nullable String tenant, @Nullable BucketSet buckets) {
 
     public static Selection of(@Nullable String tenant) {
         return new Selection(tenant, null);
+    }
+
+    public Encoder write(Encoder out) {
+        out.putBoolean(tenant != null);
+        if (tenant != null) {
+            out.putString(tenant);
+        }
+        out.putBoolean(buckets != null);
+        return buckets == null ? out : out.putBytes(Bytes.of(buckets.toBytes()));
+    }
+
+    public static Selection read(Decoder in) {
+        return new Selection(
+                in.getBoolean() ? in.getString() : null,
+                in.getBoolean() ? BucketSet.fromBytes(in.getBytes().copy()) : null);
     }
 
     /** In blocks, none of which is empty. */

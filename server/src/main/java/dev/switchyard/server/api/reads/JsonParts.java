@@ -27,6 +27,11 @@ final class JsonParts {
         void write() throws IOException;
     }
 
+    @FunctionalInterface
+    interface Fields {
+        void write(JsonGenerator out) throws IOException;
+    }
+
     private final Encoder buffer = new Encoder(512);
     private final SerializerProvider serializers = Response.MAPPER.getSerializerProviderInstance();
     private final JsonGenerator json;
@@ -84,13 +89,21 @@ final class JsonParts {
 
     /** An object with a record's fields, and then those that the steps write. */
     Source<Step> object(Object first, Source<Step> more) {
+        return objectWith(
+                out -> {
+                    for (Map.Entry<String, JsonNode> field :
+                            Response.MAPPER.valueToTree(first).properties()) {
+                        out.writeFieldName(field.getKey());
+                        field.getValue().serialize(out, serializers);
+                    }
+                },
+                more);
+    }
+
+    Source<Step> objectWith(Fields first, Source<Step> more) {
         Step start = () -> {
             json.writeStartObject();
-            for (Map.Entry<String, JsonNode> field :
-                    Response.MAPPER.valueToTree(first).properties()) {
-                json.writeFieldName(field.getKey());
-                field.getValue().serialize(json, serializers);
-            }
+            first.write(json);
         };
         return between(start, more, json::writeEndObject);
     }

@@ -10,10 +10,11 @@ import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.ledger.WindowRead;
 import java.util.List;
+import java.util.Map;
 
 /** One window's rows, by tenant and meter. */
 record WindowQuery(Window first, Selection rows, boolean incompleteWanted) implements RowReads.Query {
-    static final Response PENDING = Response.json(WindowReply.pending(null));
+    static final Response PENDING = Response.json(Map.of("status", UsageTotals.PENDING));
 
     @Override
     public List<WindowRun> runs() {

@@ -1,5 +1,6 @@
 package dev.switchyard.server.api.reads;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
@@ -7,36 +8,26 @@ import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.WindowRead;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A window as readers see it, but for its totals. A pending one holds no numbers. */
-record WindowReply(
-        @Nullable Instant start,
-        String status,
-        @Nullable Long version,
-        @Nullable Boolean sealed,
-        @Nullable Instant asOf,
-        @Nullable Long epoch,
-        @Nullable List<Instant> amendedAt,
-        @Nullable Map<String, List<String>> builds) {
-
-    static WindowReply pending(@Nullable Instant start) {
-        return new WindowReply(start, "pending", null, null, null, null, null, null);
-    }
+/** A window as readers see it. A pending one holds no numbers. */
+final class WindowReply {
+    private WindowReply() {}
 
     /** The window's object, with these sorted rows as its totals. */
     static Source<JsonParts.Step> steps(JsonParts json, WindowRead read, boolean traced, Source<Bytes> rows) {
         WindowHeader header = read.rows().header();
         if (header == null) {
-            return json.object(
-                    pending(Instant.ofEpochSecond(read.rows().window().startS())), Source.empty());
+            return json.objectWith(
+                    out -> writeStatus(out, read.rows().window().startS(), UsageTotals.PENDING), Source.empty());
         }
-        return json.object(
-                of(header, read.rows().origin(), traced),
+        return json.objectWith(
+                out -> writeHeader(out, header, read.rows().origin(), traced),
                 json.array(
                         "totals",
                         json.rows(
@@ -44,21 +35,48 @@ record WindowReply(
                                 bucket -> Objects.requireNonNull(read.owners()).owner(bucket))));
     }
 
+    private static void writeStatus(JsonGenerator out, long startS, String status) throws IOException {
+        out.writeStringField("start", Instant.ofEpochSecond(startS).toString());
+        out.writeStringField("status", status);
+    }
+
     /** @param traced whether to list the amendments and builds, of which a month of windows would be mostly made */
-    private static WindowReply of(WindowHeader header, Origin origin, boolean traced) {
-        return new WindowReply(
-                Instant.ofEpochSecond(header.window().startS()),
-                origin == Origin.INCOMPLETE ? "incomplete" : "final",
-                header.version(),
-                header.sealed() && origin != Origin.INCOMPLETE,
-                Instant.ofEpochSecond(header.asOfS()),
-                header.epoch(),
-                traced
-                        ? header.amendedAtS().stream()
-                                .map(Instant::ofEpochSecond)
-                                .toList()
-                        : null,
-                traced ? header.builds() : null);
+    private static void writeHeader(JsonGenerator out, WindowHeader header, Origin origin, boolean traced)
+            throws IOException {
+        writeStatus(out, header.window().startS(), origin == Origin.INCOMPLETE ? "incomplete" : "final");
+        out.writeNumberField("version", header.version());
+        out.writeBooleanField("sealed", header.sealed() && origin != Origin.INCOMPLETE);
+        out.writeStringField("as_of", Instant.ofEpochSecond(header.asOfS()).toString());
+        out.writeNumberField("epoch", header.epoch());
+        if (!traced) {
+            return;
+        }
+        out.writeArrayFieldStart("amended_at");
+        writeTimes(out, header.amendedAtS());
+        out.writeEndArray();
+        out.writeObjectFieldStart("builds");
+        for (Map.Entry<String, List<String>> owner : header.builds().entrySet()) {
+            out.writeFieldName(owner.getKey());
+            out.writeArray(
+                    owner.getValue().toArray(String[]::new), 0, owner.getValue().size());
+        }
+        out.writeEndObject();
+    }
+
+    /** A busy window has 900, so only the first of each minute is formatted. */
+    private static void writeTimes(JsonGenerator out, List<Long> timesS) throws IOException {
+        char[] text = {};
+        long minute = Long.MIN_VALUE;
+        for (long timeS : timesS) {
+            if (Math.floorDiv(timeS, 60) != minute) {
+                minute = Math.floorDiv(timeS, 60);
+                text = Instant.ofEpochSecond(timeS).toString().toCharArray();
+            }
+            int second = Math.floorMod(timeS, 60);
+            text[text.length - 3] = (char) ('0' + second / 10);
+            text[text.length - 2] = (char) ('0' + second % 10);
+            out.writeString(text, 0, text.length);
+        }
     }
 
     /** Null while the window is pending. An expired one must not pass for pending or for empty, nor an incomplete one for final. */
