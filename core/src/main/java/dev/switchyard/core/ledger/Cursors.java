@@ -42,6 +42,15 @@ public record Cursors(int partition, long timeS, List<Cursor> busy, long holdAft
                 .toList();
     }
 
+    /** The tick through which every owner has committed. */
+    public long ownersS() {
+        return busy.stream()
+                .filter(cursor -> !cursor.lane.shadow())
+                .mapToLong(Cursor::tickS)
+                .min()
+                .orElse(timeS);
+    }
+
     /** No worker will ever need the partition's commits through this tick again. */
     public long settledS() {
         return busy.stream().mapToLong(Cursor::tickS).min().orElse(timeS);

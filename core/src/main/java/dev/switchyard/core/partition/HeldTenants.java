@@ -7,8 +7,14 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 
-/** The tenants whose events wait until the next flush, because they have made too many rows. No log's meaning depends on it. */
+/**
+ * The tenants whose events wait because they have made too many rows, until the ledger has those. A worker that was still
+ * behind would notice the next flood too late. No log's meaning depends on it.
+ */
 final class HeldTenants {
+    /** In case a version is stuck. */
+    private static final long MOST_HELD_S = 60;
+
     private final Settings settings;
     private final Set<String> tenants = new HashSet<>();
     private final BitSet buckets = new BitSet();
@@ -19,14 +25,15 @@ final class HeldTenants {
     }
 
     void hold(String tenant, long logTimeS) {
-        advance(logTimeS);
         heldAtS = logTimeS;
         tenants.add(tenant);
         buckets.set(Partitioner.bucket(tenant));
     }
 
-    void advance(long logTimeS) {
-        if (!tenants.isEmpty() && settings.flushesBetween(heldAtS, logTimeS)) {
+    /** @param committedS the tick through which the ledger has every owner's commits */
+    void release(long committedS, long logTimeS) {
+        if ((committedS > heldAtS && settings.flushesBetween(heldAtS, committedS))
+                || logTimeS > heldAtS + MOST_HELD_S) {
             tenants.clear();
             buckets.clear();
         }

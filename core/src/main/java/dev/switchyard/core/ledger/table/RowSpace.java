@@ -102,7 +102,7 @@ public final class RowSpace {
 
     /** Counts bytes that wait on the heap, if there is room for them. Give them back as a negative number. */
     public boolean tryStage(long bytes) {
-        boolean fits = bytes <= 0 || stagedBytes + bytes <= limitBytes / 8;
+        boolean fits = bytes <= 0 || stagedBytes + bytes <= limitBytes / 4;
         stagedBytes += fits ? bytes : 0;
         return fits;
     }
