@@ -21,7 +21,7 @@ public final class Feed implements RunListener {
      * The worker gets one such part of its credit at once. A smaller one would meet cold caches more often, and a larger
      * one would be more to compute before a window is final.
      */
-    private static final int PARTS = 4;
+    private static final int PARTS = 3;
 
     /** A replica of the log. */
     public interface Source {

@@ -20,7 +20,7 @@ final class WorkerLaunch {
             Pattern.compile("(?<!\\S)(-XX:[+-]Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC|-Xm[nsx]\\S+)(?!\\S)");
 
     private static final Pattern WORKERS_OWN =
-            Pattern.compile("(switchyard-(worker|core|protocol|job-api)|hash4j)-[^/]*$");
+            Pattern.compile("(switchyard-(worker|core|protocol|job-api)|hash4j|jackson)-[^/]*$");
 
     private WorkerLaunch() {}
 
