@@ -11,4 +11,9 @@ public interface Log {
      * @param onDoubt runs later, on the caller's thread, if the log cannot confirm the entry
      */
     void append(Bytes entry, Runnable onDoubt);
+
+    /** The same, with something that follows from the entry and saves its readers work. A log need not keep or deliver it. */
+    default void append(Bytes entry, Bytes hint, Runnable onDoubt) {
+        append(entry, onDoubt);
+    }
 }

@@ -1,9 +1,14 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.protocol.Bytes;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing list of keyed 128-bit hashes of identities. All bits are uniform. */
 public final class Fingerprints {
+
+    private static final int BYTES = 2 * Long.BYTES;
 
     private long[] words = new long[32];
     private int size;
@@ -27,6 +32,26 @@ public final class Fingerprints {
 
     public long low(int i) {
         return words[2 * i + 1];
+    }
+
+    /** Empty if it would be longer than that. */
+    Bytes toBytes(int mostBytes) {
+        if (size > mostBytes / BYTES) {
+            return Bytes.EMPTY;
+        }
+        byte[] bytes = new byte[size * BYTES];
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(words, 0, 2 * size);
+        return Bytes.of(bytes);
+    }
+
+    /** Replaces the list with what {@link #toBytes} gave. */
+    void setTo(Bytes bytes) {
+        size = bytes.length() / BYTES;
+        words = words.length >= 2 * size ? words : new long[4 * size];
+        ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length())
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .get(words, 0, 2 * size);
     }
 
     public void clear() {

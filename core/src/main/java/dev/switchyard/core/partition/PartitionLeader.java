@@ -26,6 +26,9 @@ public final class PartitionLeader {
     /** The log's limit for an entry. A run is taken to fit in three times its length. */
     private static final int MAX_BATCH_BYTES = 4 * 1024 * 1024;
 
+    /** A batch's fingerprints travel beside it, so that followers need not hash. */
+    private static final int MAX_HINT_BYTES = 1024 * 1024;
+
     private static final int MAX_UNAPPLIED_BYTES = 6 * 1024 * 1024;
     private static final int MAX_UNAPPLIED_BATCHES = 64;
     private static final int SPARE_LISTS = 4;
@@ -186,7 +189,8 @@ public final class PartitionLeader {
             epoch = advance.lastEpoch();
         }
         long news = unrecorded.isEmpty() ? 0 : recordedThrough;
-        log.append(judged.takeBatch(barrier, full.number, trimS, news, advance), doubtOf(nonce));
+        Bytes entry = judged.takeBatch(barrier, full.number, trimS, news, advance);
+        log.append(entry, full.fingerprints.toBytes(MAX_HINT_BYTES), doubtOf(nonce));
     }
 
     private void appendBarrier(long nowMs) {

@@ -87,6 +87,11 @@ public final class PartitionState {
     }
 
     public void apply(long index, Bytes bytes) {
+        apply(index, bytes, Bytes.EMPTY);
+    }
+
+    /** @param hint what the leader gave the log with this entry, or nothing */
+    public void apply(long index, Bytes bytes, Bytes hint) {
         PartitionEntry entry = PartitionEntry.decode(bytes);
         long beforeS = reader.timeS();
         long served = reader.served();
@@ -98,7 +103,7 @@ public final class PartitionState {
         }
         if (valid && entry instanceof Batch batch) {
             rehearsable = batch.events().events().length() >= LEAST_REHEARSED_BYTES;
-            remember(index, batch, Math.min(batch.backfill().earliestS(), beforeS - settings.latenessS()));
+            remember(index, batch, hint, Math.min(batch.backfill().earliestS(), beforeS - settings.latenessS()));
             note(index, batch.backfill());
             // Served seconds never outrun log time, so this is also strictly past both horizons in log time.
             long aheadS = Math.max(0, batch.latestS() - beforeS);
@@ -124,7 +129,7 @@ public final class PartitionState {
         }
     }
 
-    private void remember(long index, Batch batch, long earliestS) {
+    private void remember(long index, Batch batch, Bytes hint, long earliestS) {
         if (!batch.events().events().isEmpty()
                 || !batch.parked().isEmpty()
                 || batch.backfill().hasEvents()) {
@@ -134,7 +139,9 @@ public final class PartitionState {
             return;
         }
         Fingerprints known = leader == null ? null : leader.fingerprintsOf(batch);
-        if (known == null) {
+        if (known == null && !hint.isEmpty()) {
+            scratch.setTo(hint);
+        } else if (known == null) {
             scratch.clear();
             new BlockReader(batch.events(), reader.names()).fingerprintAll(key, scratch);
             batch.parked().forEach(run -> BlockReader.alone(run.events()).fingerprintAll(key, scratch));

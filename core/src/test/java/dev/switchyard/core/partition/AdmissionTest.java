@@ -4,8 +4,10 @@ import static dev.switchyard.core.RandomEvents.KEY;
 import static dev.switchyard.core.RandomEvents.NOW_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.Log;
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
+import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -83,13 +85,35 @@ class AdmissionTest {
         public void olderReleaseStoppedBy(long logTimeS) {}
     }
 
+    private static final class Unapplied implements Log {
+        final ArrayDeque<Bytes> entries = new ArrayDeque<>();
+        final ArrayDeque<Bytes> hints = new ArrayDeque<>();
+
+        @Override
+        public void append(Bytes entry, Runnable onDoubt) {
+            append(entry, Bytes.EMPTY, onDoubt);
+        }
+
+        @Override
+        public void append(Bytes entry, Bytes hint, Runnable onDoubt) {
+            entries.add(entry);
+            hints.add(hint);
+        }
+    }
+
     private final RandomEvents events = new RandomEvents(1);
     private final Remembered atLeader = new Remembered();
     private final Remembered atFollower = new Remembered();
     private final PartitionState state = new PartitionState(SETTINGS, KEY, atLeader, Checkpoint.START);
     private final PartitionState follower = new PartitionState(SETTINGS, KEY, atFollower, Checkpoint.START);
-    private final ArrayDeque<Bytes> unapplied = new ArrayDeque<>();
-    private final PartitionLeader leader = state.lead(0, (entry, onDoubt) -> unapplied.add(entry), 0);
+
+    /** It has another key, so it gets the right fingerprints only from hints. */
+    private final Remembered atHinted = new Remembered();
+
+    private final PartitionState hinted =
+            new PartitionState(SETTINGS, new IdentityKey(0, 0), atHinted, Checkpoint.START);
+    private final Unapplied unapplied = new Unapplied();
+    private final PartitionLeader leader = state.lead(0, unapplied, 0);
     private final Timeline timeline = Timeline.EMPTY
             .withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS)
             .withTick(NOW_S);
@@ -117,6 +141,7 @@ class AdmissionTest {
         }
         assertThat(atFollower.all.size()).isEqualTo(accepted);
         assertThat(atFollower.all.equals(atLeader.all)).isTrue();
+        assertThat(atHinted.all.equals(atLeader.all)).isTrue();
     }
 
     @Test
@@ -221,9 +246,12 @@ class AdmissionTest {
     }
 
     private void settle() {
-        for (leader.poll(timeline, Cadence.of(0), 0); !unapplied.isEmpty(); leader.poll(timeline, Cadence.of(0), 0)) {
-            Bytes entry = unapplied.remove();
+        for (leader.poll(timeline, Cadence.of(0), 0);
+                !unapplied.entries.isEmpty();
+                leader.poll(timeline, Cadence.of(0), 0)) {
+            Bytes entry = unapplied.entries.remove();
             lastApplied = entry;
+            hinted.apply(hinted.index() + 1, entry, unapplied.hints.remove());
             follower.apply(follower.index() + 1, entry);
             state.apply(state.index() + 1, entry);
         }
