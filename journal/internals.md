@@ -93,21 +93,21 @@ are copied to a node at once. Evening out waits while a node that holds replicas
 
 ## How leaders move
 
-Control plans these moves in rounds, just after a flush and not in the 5 s before a window closes. The old leader logs each one.
+Control plans these moves just after a flush, and not in the 5 s before a window closes. The old leader logs each one. A node gives or takes
+one log at a time, and then waits 10 s. [Leaders follow load](leaders-follow-load.md) has the reasons.
 
 | Why | When |
 | --- | --- |
-| To even out | The new node has CPU to spare: it is under 65% busy, or no busier than the old one, and by 20 points in its first 2 minutes. Nodes on one host skip this test. It waits for up to a minute while a node is lost, unless the old one is `slow`. |
-| A node is `slow` | Most of its verdicts have taken over 0.75 s for 3 s, for lack of CPU or over a bad link. Each round moves up to a quarter of its logs to nodes that are under 65% busy and not `slow`. `status` shows the mark for a minute, and the node gets nothing back from healthy nodes in that time. Each relapse doubles it, up to 32 minutes. |
-| A drain or a full disk | At once, without a round. |
+| A node is busy | For 8 s it has been over 60% busy and 10 points above the mean, and the new node would stay less busy than it, and under 85%. It then gets nothing for a minute. Each relapse doubles that, up to 32 minutes. |
+| A node is `slow` | Most of its verdicts have taken over 0.75 s for 3 s, for lack of CPU or over a bad link. It counts as saturated, unless it began to lead in the last 20 s. |
+| To even out | The new node leads two logs fewer, and would be under 50% busy, or less busy than the old one. It waits for up to a minute while a node is lost. |
+| A drain or a full disk | At once. |
 | The leader's own replica is being moved | As part of that move, which is all that the log mentions. |
 
 Control also names an **heir** for each group, which stands first if the leader is lost. It is the follower with the most spare CPU, counting
 what that one would inherit from the same leader. A `slow` node counts as saturated, and one that is catching up or draining comes last.
 
-A node that has joined or restarted gets leaders once all its replicas are current, its workers have loaded, and it has rehearsed
-judging events for a few seconds, so that the JVM has compiled that code. It gets one at first, and each round at most doubles what it leads, so
-evening out takes a minute or two.
+A node that leads nothing gets a log once all its replicas are current, it has rehearsed judging events, and its workers have had a dry run of 10 s.
 
 ## Restarts
 
