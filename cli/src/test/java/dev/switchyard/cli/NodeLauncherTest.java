@@ -1,0 +1,103 @@
+package dev.switchyard.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs an installation's real launcher with a JVM that prints its arguments, and ends when its input does. */
+class NodeLauncherTest {
+    private static final String ARCHIVE = "-Dswitchyard.archive=";
+    private static final String LISTS = "-XX:DumpLoadedClassList=";
+    private static final String USES = "-XX:SharedArchiveFile=";
+
+    @TempDir
+    private Path temp;
+
+    private Path home;
+    private Path cache;
+
+    @BeforeEach
+    void install() throws IOException {
+        home = temp.resolve("my home");
+        cache = Files.createDirectories(temp.resolve("my cache"));
+        Files.copy(
+                Path.of("../packaging/bin/switchyard"),
+                Files.createDirectories(home.resolve("bin")).resolve("switchyard"),
+                StandardCopyOption.COPY_ATTRIBUTES);
+        Files.writeString(Files.createDirectories(home.resolve("lib")).resolve("switchyard-raft-1.jar"), "one");
+        Path java = Files.createDirectories(temp.resolve("jdk/bin")).resolve("java");
+        Files.writeString(java, "#!/bin/sh\nprintf '%s\\n' \"$@\"\nexec cat >/dev/null\n");
+        assertThat(java.toFile().setExecutable(true)).isTrue();
+    }
+
+    @Test
+    void aNodeListsItsClassesUntilThereIsAnArchiveOfTheseJars() throws Exception {
+        List<String> first = run();
+        assertThat(first).anyMatch(option -> option.startsWith(LISTS));
+        String archive = first.stream()
+                .filter(option -> option.startsWith(ARCHIVE))
+                .findAny()
+                .orElseThrow()
+                .substring(ARCHIVE.length());
+        Files.createFile(Path.of(archive));
+        assertThat(run()).contains(USES + archive).noneMatch(option -> option.startsWith(LISTS));
+
+        Files.writeString(home.resolve("lib/switchyard-raft-1.jar"), "another");
+        assertThat(run()).anyMatch(option -> option.startsWith(LISTS)).noneMatch(option -> option.startsWith(USES));
+    }
+
+    @Test
+    void onlyOneNodeAtATimeListsItsClasses() throws Exception {
+        Process first = start();
+        assertThat(arguments(first)).anyMatch(option -> option.startsWith(LISTS));
+        assertThat(run()).noneMatch(option -> option.startsWith(LISTS));
+        end(first);
+    }
+
+    @Test
+    void aNodeStartsThoughItCanStoreNothing() throws Exception {
+        Files.delete(cache);
+        assertThat(run()).endsWith("node").noneMatch(option -> option.startsWith(LISTS));
+    }
+
+    @Test
+    void onlyJava17GetsItsOwnOptions() throws Exception {
+        String file = "@" + home.toRealPath().resolve("lib/node-jvm-17.options");
+        Files.writeString(temp.resolve("jdk/release"), "JAVA_VERSION=\"17.0.15\"\n");
+        assertThat(run()).contains(file);
+        Files.writeString(temp.resolve("jdk/release"), "JAVA_VERSION=\"25\"\n");
+        assertThat(run()).doesNotContain(file);
+    }
+
+    private List<String> run() throws Exception {
+        Process node = start();
+        List<String> arguments = arguments(node);
+        end(node);
+        return arguments;
+    }
+
+    private Process start() throws IOException {
+        ProcessBuilder builder =
+                new ProcessBuilder(home.resolve("bin/switchyard").toString(), "node");
+        builder.environment().put("JAVA_HOME", temp.resolve("jdk").toString());
+        builder.environment().put("CACHE_DIRECTORY", cache.toString());
+        return builder.start();
+    }
+
+    private static List<String> arguments(Process node) throws IOException {
+        return new String(node.getInputStream().readAllBytes(), UTF_8).lines().toList();
+    }
+
+    private static void end(Process node) throws Exception {
+        node.getOutputStream().close();
+        assertThat(node.waitFor()).isZero();
+    }
+}
