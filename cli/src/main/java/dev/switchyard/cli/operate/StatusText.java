@@ -189,7 +189,7 @@ final class StatusText {
                   Fix:   %s
                 """.formatted(
                         stuck.version(),
-                        event.hasEvent() ? " in partition " + event.partition() : "",
+                        event.hasEvent() ? " in log " + event.partition() : "",
                         stuck.node(),
                         switch (stuck.role()) {
                             case OWNER ->

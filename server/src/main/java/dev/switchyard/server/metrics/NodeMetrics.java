@@ -40,7 +40,7 @@ public final class NodeMetrics {
             counter("switchyard_http_requests_total", "HTTP requests answered.", "route", "status");
     private final Counter unjudged = counter(
             "switchyard_unjudged_batches_total",
-            "Batches that this node's partitions turned away or were unsure of.",
+            "Batches that this node's logs turned away or were unsure of.",
             "outcome");
     private final Histogram timeToFinal = Histogram.builder()
             .name("switchyard_time_to_final_seconds")

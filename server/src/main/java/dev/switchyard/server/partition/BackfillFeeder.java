@@ -110,11 +110,7 @@ final class BackfillFeeder implements Backfiller.Host {
     private void setStuck(Lane lane, WorkerReport.Stuck event) {
         if (!closed) {
             if (stuck.add(lane)) {
-                LOG.warn(
-                        "{} is stuck in a backfill of partition {}: {}",
-                        lane,
-                        partition,
-                        Json.MAPPER.valueToTree(event));
+                LOG.warn("{} is stuck in a backfill of log {}: {}", lane, partition, Json.MAPPER.valueToTree(event));
             }
             node.workers().setStuck(lane, stuckKey(), event);
         }
@@ -149,7 +145,7 @@ final class BackfillFeeder implements Backfiller.Host {
             if (failure == null) {
                 result.accept(value);
             } else {
-                LOG.debug("A backfill of partition {} will be tried again", partition, failure);
+                LOG.debug("A backfill of log {} will be tried again", partition, failure);
                 failed.run();
             }
         }));

@@ -31,7 +31,7 @@ record LocalLog(int partition, PartitionState state, Replica replica, Loop loop,
                         .toList();
                 loop.execute(() -> found.accept(entries));
             } catch (IOException | RuntimeException e) {
-                LOG.warn("Could not read partition {} from index {}: {}", partition, fromIndex, e.toString());
+                LOG.warn("Could not read log {} from index {}: {}", partition, fromIndex, e.toString());
                 loop.execute(failed);
             }
         });

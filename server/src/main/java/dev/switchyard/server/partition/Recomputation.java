@@ -85,8 +85,7 @@ final class Recomputation implements Feed.Sink {
         if (from == null) {
             throw new RpcException(
                     RpcException.Kind.FAILED,
-                    "the log of partition " + partition + " is kept only from "
-                            + Instant.ofEpochSecond(state.oldestS()));
+                    "log " + partition + " is kept only from " + Instant.ofEpochSecond(state.oldestS()));
         }
         return from;
     }

@@ -28,7 +28,7 @@ export function alertsOf(status) {
     status.ledger_full && alertBox("bad", "The ledger is full", status.ledger_full),
     ...(status.stuck ?? []).slice(0, 3).map(({ version, shadow, role, node, event, fix }) => alertBox(
       shadow ? "warn" : "bad",
-      `${version}${shadow ? ` (${role})` : ""} is stuck${event.id ? ` in partition ${event.partition}` : ""} on ${node}`,
+      `${version}${shadow ? ` (${role})` : ""} is stuck${event.id ? ` in log ${event.partition}` : ""} on ${node}`,
       (event.id ? `Event ${event.id} from ${event.source}, tenant ${event.tenant}, meter ${event.meter}: ` : "") + event.error,
       el("code", fix))),
     ...(status.sealing_waits ?? []).map(({ version, reason }) => alertBox("warn", `Sealing waits for ${version}`, reason)),
@@ -41,7 +41,7 @@ export function showVersions(status) {
   const lag = (version, shadow) => {
     const lane = status.lanes?.find((lane) => lane.version === version.name && lane.shadow === shadow);
     if (!lane) return el("span.muted", "–");
-    const title = `slowest: partition ${lane.slowest_partition}; busiest worker: ${percent(100 * lane.busy_share)}`;
+    const title = `slowest: log ${lane.slowest_partition}; busiest worker: ${percent(100 * lane.busy_share)}`;
     return el(lane.lag_s > NORMAL_LAG_S || lane.crashes ? "b.bad" : "span", { title },
       `${lane.lag_s} s`, lane.crashes > 0 && `, crashed ${lane.crashes}×`);
   };
