@@ -53,12 +53,45 @@ With one machine dead, any restart of a second stopped their groups until an ope
 entry in a mapped page under `/dev/shm`, before each vote and acknowledgement. A start that finds that entry on its disk has
 forgotten nothing. These were reasoned, not measured:
 
-- **Noting the entry before each flush** covers leader and follower in one place. But a kill between the note and the write leaves the disk
-  behind the note, and the replica then waits for nothing. So a follower notes before its reply, and a leader when a follower's reply arrives.
+- **When to note an entry.** Noted before its write, a kill leaves the disk behind the note, and the replica then waits for nothing. So it is noted after its sync,
+  and before anyone can count that copy. With [a log of our own](own-log.md), that is one place for leader and follower.
 - **The note alone is not enough.** A machine can be replaced under the same name, and come back with a disk and a note that agree with
   each other. So each start without proof draws an incarnation, which the gate's questions carry to every peer, and a proof needs one peer that
   knows no later one. That costs no availability, since a quorum needs a peer anyway. `SameBootTest` has this case.
 
+## The gate in a simulation
+
+The main simulator has one abstract log for each group, and no votes, so it cannot carry the gate. `GateSimulationTest` runs three voters instead. Each is
+textbook Raft around the production `Gate`, `Promises` and `BootRecord`. A seed decides lost, late and reordered messages, cuts, kills, power cuts, old and
+empty disks, a forgotten vote, wrong clocks, and machines that are replaced and come back with their disk and memory. Each run ends with one machine dead: restarts
+within one boot must go on, and a rebooted, old or empty replica must wait.
+
+It found three faults in the gate, which no test on real processes had:
+
+| Found | Seeds | Fix |
+| --- | --- | --- |
+| **Two leaders in one term.** A replica counted as caught up by its log alone, while only its gate's memory knew the highest term. The candidate of that term then lost its disk, asked, and stood in it again. | 7 of 10,000 | It has caught up only once its disk has that term. The term's file now has its folder synced too. |
+| A dead process's last question arrived late, and replaced a later incarnation. The run only waited for nothing, but by reasoning an old machine could be vouched for in that way. | 1 of 10,000 | Incarnations grow, and peers keep the highest. |
+| A machine that came back kept what its old record said of its peers, and made them wait. | 1 of 2,000 | It drops that. |
+
+The first showed only once each seed drew its own rates of faults and elections. With fixed rates 10,000 seeds had passed it by, and a gate that reused terms was caught once.
+
+GATE_RESULT Each flaw below leaves out or overrides one call to the gate. The test demands that each is caught.
+
+| Flaw | Of 20,000 seeds, those that lost a committed entry or had two leaders | Those caught only by a rule on waiting |
+| --- | --- | --- |
+| It starts open | 12,801 | 7,199 |
+| It waits for nobody | 3,752 | 16,248 |
+| It votes for a worse log | 420 | 0 |
+| It votes again in a used term | 5 | 0 |
+| It trusts the record without checking the disk | 51 | 10,058 |
+| It trusts the record without asking a peer | 213 | 0 |
+| It notes no entries | 36 | 4,318 |
+| It notes no votes | 57 | 0 |
+| It keeps no record | 0 | 7,556 |
+
 ## Not shown here
 
-These tests stop hosts inside one process, so they never lose unsynced writes. The model covers three fixed members, not moves. The simulator has no gate.
+The simulation has three fixed members and no snapshots, and its voters are not Ratis. That the host calls the gate where the voters do is shown only by
+`RejoinTest`, `SameBootTest` and `RestartBesideADeadNodeTest`. Two cases still wait for nothing: a reboot of the only live peer since the last round, and a late question
+together with a clock that was set back.

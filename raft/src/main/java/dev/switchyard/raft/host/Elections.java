@@ -63,7 +63,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (request.getPreVote()) {
-            waitWhile(replica::yieldsFirstElection);
+            waitWhile(() -> !replica.mayStand());
         }
         RequestVoteReplyProto refusal = refusal(replica.gate(), request);
         if (refusal != null) {
@@ -117,8 +117,9 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
 
     private boolean yieldsTo(Report peer) {
         Engine engine = replica.running();
-        return engine.inbound().silentMs() < RatisSettings.RIVAL_PATIENCE_MS
-                && goesFirst(replica.group(), peer, engine.report());
+        boolean patient = engine.inbound().silentMs() < RatisSettings.RIVAL_PATIENCE_MS
+ || (replica.awaitsFirstLeader() && peer.leaderLost());
+        return patient && goesFirst(replica.group(), peer, engine.report());
     }
 
     /**
@@ -135,14 +136,15 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
         return Comparator.comparing(Report::unprepared)
                 .thenComparing(Report::busy)
                 .thenComparing(report -> !report.heir())
-                .thenComparing(report -> !isFavourite(group, report.members(), report.replica()))
+                .thenComparing(report -> !isFavourite(group, report))
                 .thenComparingLong(report -> lotOf(group, report));
     }
 
     /** Each group favours a different member, which spreads the first leaders over the nodes. */
-    static boolean isFavourite(GroupId group, List<ReplicaId> members, @Nullable ReplicaId member) {
+    private static boolean isFavourite(GroupId group, Report report) {
+        List<ReplicaId> members = report.members();
         return !members.isEmpty()
-                && members.get(Math.floorMod(group.value(), members.size())).equals(member);
+                && members.get(Math.floorMod(group.value(), members.size())).equals(report.replica());
     }
 
     private static long lotOf(GroupId group, Report report) {

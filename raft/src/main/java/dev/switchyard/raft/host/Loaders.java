@@ -26,6 +26,7 @@ final class Loaders implements AutoCloseable {
     synchronized void add(Loading loading) {
         if (!loading.isDone()) {
             waiting.add(loading);
+            busy = true;
         }
     }
 

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RatisReplica {
     private static final Logger LOG = LoggerFactory.getLogger(RatisReplica.class);
-    private static final long HEAD_START_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+    private static final long FIRST_PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final HostContext host;
     private final ReplicaFolder folder;
@@ -271,14 +271,13 @@ final class RatisReplica {
         return running != null && running.division().getInfo().isFollower();
     }
 
-    /** If the first election is left to Ratis's timers, the group's favourite gets a head start. */
-    boolean yieldsFirstElection() {
-        Engine running = engine;
-        if (running == null || ticker == null || !gate.isOpen()) {
-            return true;
-        }
-        return System.nanoTime() - gateClosedNs < HEAD_START_NS
-                && !Elections.isFavourite(group(), running.members(), id());
+    boolean mayStand() {
+        return ticker != null && gate.isOpen();
+    }
+
+    /** Whether it has only lately been free to vote, and has heard no leader since. */
+    boolean awaitsFirstLeader() {
+        return System.nanoTime() - gateClosedNs < FIRST_PATIENCE_NS && !running().inbound().wasEverLed();
     }
 
     Engine running() {

@@ -30,7 +30,6 @@ class ElectionsTest {
         HEIR(false, false, true),
         ON_A_BUSY_NODE(false, true),
         HEIR_ON_A_BUSY_NODE(false, true, true),
-        /** Its node counts as busy only from the next tick. */
         JUST_OPENED(true, false),
         LOADING(true, true);
 
