@@ -76,7 +76,10 @@ It found three faults in the gate, which no test on real processes had:
 
 The first showed only once each seed drew its own rates of faults and elections. With fixed rates 10,000 seeds had passed it by, and a gate that reused terms was caught once.
 
-GATE_RESULT Each flaw below leaves out or overrides one call to the gate. The test demands that each is caught.
+In 200,000 seeds the gate now lost nothing, and always recovered with three machines. In one of them a restart waited for nothing: the replica had begun a start on another
+machine, of which only one peer had heard.
+
+Each flaw below leaves out or overrides one call to the gate. The test demands that each is caught.
 
 | Flaw | Of 20,000 seeds, those that lost a committed entry or had two leaders | Those caught only by a rule on waiting |
 | --- | --- | --- |
@@ -93,5 +96,5 @@ GATE_RESULT Each flaw below leaves out or overrides one call to the gate. The te
 ## Not shown here
 
 The simulation has three fixed members and no snapshots, and its voters are not Ratis. That the host calls the gate where the voters do is shown only by
-`RejoinTest`, `SameBootTest` and `RestartBesideADeadNodeTest`. Two cases still wait for nothing: a reboot of the only live peer since the last round, and a late question
-together with a clock that was set back.
+`RejoinTest`, `SameBootTest` and `RestartBesideADeadNodeTest`. With wrong clocks it checks only safety and recovery, since a late question can
+then make a restart wait.
