@@ -11,12 +11,18 @@ import java.util.concurrent.CompletableFuture;
 /** This node's copy of one group's log. Any thread may call it. */
 public interface Replica {
     int MAX_ENTRY_BYTES = 4 * 1024 * 1024;
+    int MAX_HINT_BYTES = 1024 * 1024;
 
     /**
      * Proposes an entry without blocking. Entries from one thread keep their order. The future completes once the entry
      * is committed. If it fails, the entry may or may not be committed later.
      */
-    CompletableFuture<Void> append(Bytes entry);
+    default CompletableFuture<Void> append(Bytes entry) {
+        return append(entry, Bytes.EMPTY);
+    }
+
+    /** With a hint: bytes that save the replicas work. They travel with the entry, are never stored, and may be dropped. */
+    CompletableFuture<Void> append(Bytes entry, Bytes hint);
 
     /**
      * Reads applied entries from an index on, about {@code maxBytes} of them and at least one if there is any. It may
@@ -57,8 +63,8 @@ public interface Replica {
     void syncBookmark(long index) throws IOException;
 
     /**
-     * Completes once a majority has shown that this replica still led after the call, and it has applied all that was
-     * committed before the call. Its state is then a linearizable answer.
+     * Completes once a majority has shown that this replica still led after the call, so that no other has applied
+     * more than it has. Its state is then a linearizable answer, as long as only leaders answer, from what they have applied.
      */
     CompletableFuture<Void> confirmLeading();
 

@@ -62,6 +62,11 @@ public interface ReplicatedMachine {
     /** A committed entry, in log order. Indexes have gaps where the log holds entries of its own. */
     void apply(long index, Bytes entry);
 
+    /** @param hint what was appended with the entry, or empty; the result must be the same without it */
+    default void apply(long index, Bytes entry, Bytes hint) {
+        apply(index, entry);
+    }
+
     /** True once this replica leads and can append; false when that ends. It may still believe so when deposed. */
     void leading(boolean leading);
 

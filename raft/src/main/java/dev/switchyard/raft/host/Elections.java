@@ -118,7 +118,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     private boolean yieldsTo(Report peer) {
         Engine engine = replica.running();
         boolean patient = engine.inbound().silentMs() < RatisSettings.RIVAL_PATIENCE_MS
- || (replica.awaitsFirstLeader() && peer.leaderLost());
+                || (replica.awaitsFirstLeader() && peer.leaderLost());
         return patient && goesFirst(replica.group(), peer, engine.report());
     }
 

@@ -27,7 +27,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -38,6 +37,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -181,6 +181,11 @@ final class Engine implements AutoCloseable {
         return server;
     }
 
+    /** Skips the server's front door, which only looks the group up. */
+    RaftServerAsynchronousProtocol asFollower() {
+        return (RaftServerAsynchronousProtocol) division;
+    }
+
     RaftServer.Division division() {
         return division;
     }
@@ -296,14 +301,14 @@ final class Engine implements AutoCloseable {
     }
 
     /** Skips the server's front door, which hands each request to another thread and waits for it. */
-    CompletableFuture<Void> append(Bytes entry) {
+    CompletableFuture<Void> append(Bytes entry, Bytes hint) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())
                 .setGroupId(division.getMemberId().getGroupId())
                 .setCallId(callIds.incrementAndGet())
                 .setType(RaftClientRequest.writeRequestType())
-                .setMessage(Message.valueOf(Wire.wrap(entry)))
+                .setMessage(new RatisMachine.Proposal(entry, hint))
                 .build();
         return outcomeOf(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request));
     }
@@ -344,10 +349,9 @@ final class Engine implements AutoCloseable {
         return outcome;
     }
 
-    /** After {@link #close}: whether the files hold that very entry. */
-    boolean holdsOnDisk(Position position) throws IOException {
-        return stored.archive().find(position.index()) != null
-                || stored.recent().holds(position);
+    /** Whether the log or the snapshot has that very entry. At the start and after {@link #close}, it is on the disk. */
+    boolean holds(Position entry) {
+        return entry.index() <= snapshots.last().index() || entry.equals(positionOf(entry.index()));
     }
 
     @Override

@@ -79,7 +79,7 @@ final class Inbound {
         if (hasEntries && !lastEntries.isDone()) {
             throw new RpcException(Kind.FAILED, "earlier entries are still being written");
         }
-        var reply = HostContext.attempt(() -> engine.server().appendEntriesAsync(forRatis(request)));
+        var reply = HostContext.attempt(() -> engine.asFollower().appendEntriesAsync(forRatis(request)));
         if (hasEntries) {
             lastEntries = reply;
         }

@@ -71,8 +71,8 @@ final class MachineDriver {
         return chosen.get();
     }
 
-    void apply(long index, Bytes entry) {
-        call(target -> target.apply(index, entry));
+    void apply(long index, Bytes entry, Bytes hint) {
+        call(target -> target.apply(index, entry, hint));
     }
 
     /** Tells the machine of any change of leadership, so that it never applies a successor's entry as a leader. */

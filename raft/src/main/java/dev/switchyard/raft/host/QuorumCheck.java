@@ -7,19 +7,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 
 /**
- * Raft's read index: one round of questions for the followers' terms, which touches no disk. Ratis's own skips the round for a commit index that
+ * Confirms a leader for a read: one round of questions for the followers' terms, which touches no disk. Ratis's own skips the round for a commit index that
  * it has confirmed before, so a leader that is cut off goes on answering.
  */
 final class QuorumCheck {
     private final Engine engine;
     private final long term;
-    private final long commitIndex;
     private final RaftConfiguration configuration;
     private final Set<RaftPeerId> agreed = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> majority = new CompletableFuture<>();
@@ -27,7 +25,6 @@ final class QuorumCheck {
     private QuorumCheck(Engine engine) {
         this.engine = engine;
         term = engine.replica().leadingTerm();
-        commitIndex = engine.division().getRaftLog().getLastCommittedIndex();
         configuration = engine.division().getRaftConf();
     }
 
@@ -35,7 +32,7 @@ final class QuorumCheck {
     static CompletableFuture<Void> run(Engine engine) {
         QuorumCheck check = new QuorumCheck(engine);
         check.ask();
-        return check.majority.thenCompose(agreed -> check.applied());
+        return check.majority.thenRun(check::requireSameTerm);
     }
 
     private void ask() {
@@ -69,16 +66,11 @@ final class QuorumCheck {
                 > members.size();
     }
 
-    /** Ratis has no call for waiting until an index is applied. It nearly always is by now. */
-    private CompletableFuture<Void> applied() {
+    /** A replica counts as leading only once it has applied all entries of earlier terms. */
+    private void requireSameTerm() {
         if (term == 0 || engine.replica().leadingTerm() != term) {
             throw notLeader();
         }
-        return engine.division().getInfo().getLastAppliedIndex() >= commitIndex
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.runAsync(
-                                () -> {}, CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run))
-                        .thenCompose(later -> applied());
     }
 
     private RpcException notLeader() {

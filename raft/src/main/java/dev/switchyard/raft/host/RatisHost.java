@@ -127,7 +127,7 @@ public final class RatisHost implements ReplicaHost {
         }
         started = true;
         tickedNs = System.nanoTime();
-        ticker.scheduleWithFixedDelay(this::tick, 0, RatisSettings.TICK_MS, TimeUnit.MILLISECONDS);
+        ticker.execute(this::tick);
         scrubber.scheduleWithFixedDelay(this::scrub, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -160,7 +160,15 @@ public final class RatisHost implements ReplicaHost {
         }
     }
 
+    /** On one beat of the wall clock, so that a node wakes once to send its heartbeats and to answer those of others. */
+    private void scheduleTick() {
+        long leastMs = RatisSettings.TICK_MS * 3 / 4;
+        long delayMs = leastMs + Math.floorMod(-System.currentTimeMillis() - leastMs, RatisSettings.TICK_MS);
+        ticker.schedule(this::tick, delayMs, TimeUnit.MILLISECONDS);
+    }
+
     private void tick() {
+        scheduleTick();
         long pausedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - tickedNs) - RatisSettings.TICK_MS;
         tickedNs = System.nanoTime();
         if (pausedMs > NOTABLE_PAUSE_MS) {

@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.Wire;
 import dev.switchyard.raft.store.Bookmarks;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
@@ -22,6 +24,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** Ratis's view of a replica's state machine. */
@@ -42,6 +45,13 @@ final class RatisMachine extends BaseStateMachine {
 
     /** What the applier has read from the disk and not yet applied. */
     private final Deque<LogEntryProto> readAhead = new ArrayDeque<>();
+
+    record Proposal(Bytes entry, Bytes hint) implements Message {
+        @Override
+        public ByteString getContent() {
+            return Wire.wrap(entry);
+        }
+    }
 
     RatisMachine(RatisReplica replica, MachineDriver driver, Snapshots snapshots, StoredLog stored) {
         this.replica = replica;
@@ -90,11 +100,24 @@ final class RatisMachine extends BaseStateMachine {
     }
 
     @Override
+    public TransactionContext startTransaction(RaftClientRequest request) {
+        Proposal proposal = (Proposal) request.getMessage();
+        var transaction = TransactionContext.newBuilder()
+                .setStateMachine(this)
+                .setClientRequest(request)
+                .setLogData(proposal.getContent());
+        if (!proposal.hint.isEmpty()) {
+            transaction.setStateMachineData(Wire.wrap(proposal.hint));
+        }
+        return transaction.build();
+    }
+
+    @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         if (!stopping) {
             readableIndex = entry.getIndex();
-            driver.apply(entry.getIndex(), Wire.payloadOf(entry));
+            driver.apply(entry.getIndex(), Wire.payloadOf(entry), Wire.hintOf(entry));
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         }
         return APPLIED;

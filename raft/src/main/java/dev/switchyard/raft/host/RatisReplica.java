@@ -7,7 +7,6 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.gate.BootRecord;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.gate.Promises;
-import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.store.ReplicaFolder;
@@ -24,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
@@ -98,9 +96,7 @@ final class RatisReplica {
             whileStopped.run();
             restoreMachine();
             Engine started = new Engine(this, folder, snapshots, driver);
-            Predicate<Position> held = entry ->
-                    entry.index() <= snapshots.last().index() || entry.equals(started.positionOf(entry.index()));
-            if (!promises.checkDisk(held, started.last()) && gate.isOpen()) {
+            if (!promises.checkDisk(started::holds, started.last()) && gate.isOpen()) {
                 gate = new Gate(id(), started.members());
             }
             engine = started;
@@ -277,7 +273,8 @@ final class RatisReplica {
 
     /** Whether it has only lately been free to vote, and has heard no leader since. */
     boolean awaitsFirstLeader() {
-        return System.nanoTime() - gateClosedNs < FIRST_PATIENCE_NS && !running().inbound().wasEverLed();
+        return System.nanoTime() - gateClosedNs < FIRST_PATIENCE_NS
+                && !running().inbound().wasEverLed();
     }
 
     Engine running() {

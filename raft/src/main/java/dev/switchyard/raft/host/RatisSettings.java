@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.store.LogFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,7 +73,7 @@ final class RatisSettings {
 
     private static void setLimits(RaftProperties properties) {
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
-                properties, SizeInBytes.valueOf(LogFile.MAX_STORED_ENTRY_BYTES));
+                properties, SizeInBytes.valueOf(LogFile.MAX_STORED_ENTRY_BYTES + Replica.MAX_HINT_BYTES));
         // Appends past these limits fail.
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf(64 << 20));
         RaftServerConfigKeys.Write.setElementLimit(properties, 4_096);

@@ -29,13 +29,13 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
-    public CompletableFuture<Void> append(Bytes entry) {
+    public CompletableFuture<Void> append(Bytes entry, Bytes hint) {
         if (entry.length() > MAX_ENTRY_BYTES) {
             // Ratis would answer by stepping down.
             return CompletableFuture.failedFuture(new IllegalArgumentException(
                     "an entry of " + entry.length() + " bytes is over the limit of " + MAX_ENTRY_BYTES));
         }
-        return HostContext.attempt(() -> leader().append(entry));
+        return HostContext.attempt(() -> leader().append(entry, hint.length() > MAX_HINT_BYTES ? Bytes.EMPTY : hint));
     }
 
     @Override

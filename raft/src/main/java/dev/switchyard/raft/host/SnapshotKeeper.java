@@ -144,7 +144,7 @@ final class SnapshotKeeper {
         if (lacks(engine, manifest)) {
             // A log that holds the snapshot's last entry may go on to later ones that this replica has acknowledged.
             replica.restartIfRunning(
-                    engine, () -> engine.snapshots().publish(draft, manifest, !engine.holdsOnDisk(manifest.last())));
+                    engine, () -> engine.snapshots().publish(draft, manifest, !engine.holds(manifest.last())));
         }
         Disk.delete(draft);
     }

@@ -7,7 +7,9 @@ import dev.switchyard.protocol.GroupId;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,22 +55,25 @@ public record AppendRequest(
                 decodeEntries(in));
     }
 
-    /** The first part is the head, with the count added. Each entry adds its own head and its payload. */
+    /** The first part is the head, with the count added. Each entry adds its own head, its payload and its hint. */
     public static Bytes[] encodeEntries(Encoder head, List<LogEntryProto> entries) {
-        Bytes[] parts = new Bytes[1 + 2 * entries.size()];
+        Bytes[] parts = new Bytes[1 + 3 * entries.size()];
         parts[0] = head.putVarint(entries.size()).bytes();
         for (int i = 0; i < entries.size(); i++) {
             LogEntryProto entry = entries.get(i);
             boolean ordinary = entry.hasStateMachineLogEntry();
             Bytes payload = ordinary ? Wire.payloadOf(entry) : Wire.encode(entry);
+            Bytes hint = Wire.hintOf(entry);
             Encoder out = new Encoder(64).putBoolean(ordinary);
             if (ordinary) {
                 StateMachineLogEntryProto content = entry.getStateMachineLogEntry();
                 out.putVarint(entry.getTerm()).putVarint(entry.getIndex()).putSigned(content.getCallId());
                 out.putBytes(Bytes.of(content.getClientId().toByteArray()));
+                out.putVarint(hint.length());
             }
-            parts[1 + 2 * i] = out.putVarint(payload.length()).bytes();
-            parts[2 + 2 * i] = payload;
+            parts[1 + 3 * i] = out.putVarint(payload.length() + hint.length()).bytes();
+            parts[2 + 3 * i] = payload;
+            parts[3 + 3 * i] = hint;
         }
         return parts;
     }
@@ -82,14 +87,17 @@ public record AppendRequest(
     }
 
     private static LogEntryProto decodeOrdinary(Decoder in) {
-        return LogEntryProto.newBuilder()
-                .setTerm(in.getVarint())
-                .setIndex(in.getVarint())
-                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
-                        .setCallId(in.getSigned())
-                        // A copy, or Ratis's caches of client ids would keep the whole request alive.
-                        .setClientId(Wire.wrap(Bytes.of(in.getBytes().copy())))
-                        .setLogData(Wire.wrap(in.getBytes())))
-                .build();
+        var entry = LogEntryProto.newBuilder().setTerm(in.getVarint()).setIndex(in.getVarint());
+        var content = StateMachineLogEntryProto.newBuilder().setCallId(in.getSigned());
+        // A copy, or Ratis's caches of client ids would keep the whole request alive.
+        content.setClientId(Wire.wrap(Bytes.of(in.getBytes().copy())));
+        int hintBytes = in.getInt();
+        ByteString both = Wire.wrap(in.getBytes());
+        content.setLogData(both.substring(0, both.size() - hintBytes));
+        if (hintBytes > 0) {
+            content.setStateMachineEntry(
+                    StateMachineEntryProto.newBuilder().setStateMachineData(both.substring(both.size() - hintBytes)));
+        }
+        return entry.setStateMachineLogEntry(content).build();
     }
 }

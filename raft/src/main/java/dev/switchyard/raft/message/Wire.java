@@ -62,7 +62,24 @@ public final class Wire {
     }
 
     public static Bytes payloadOf(LogEntryProto entry) {
-        ByteString payload = entry.getStateMachineLogEntry().getLogData();
+        return unwrap(entry.getStateMachineLogEntry().getLogData());
+    }
+
+    public static Bytes hintOf(LogEntryProto entry) {
+        return unwrap(entry.getStateMachineLogEntry().getStateMachineEntry().getStateMachineData());
+    }
+
+    /** As it is stored. */
+    public static LogEntryProto withoutHint(LogEntryProto entry) {
+        return entry.getStateMachineLogEntry().hasStateMachineEntry()
+                ? entry.toBuilder()
+                        .setStateMachineLogEntry(
+                                entry.getStateMachineLogEntry().toBuilder().clearStateMachineEntry())
+                        .build()
+                : entry;
+    }
+
+    private static Bytes unwrap(ByteString payload) {
         BackingArray backing = new BackingArray();
         try {
             UnsafeByteOperations.unsafeWriteTo(payload, backing);

@@ -1,7 +1,6 @@
 package dev.switchyard.raft.store;
 
 import dev.switchyard.raft.Disk;
-import dev.switchyard.raft.message.Position;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -112,16 +111,6 @@ public record LogFolder(Path path) {
             }
         }
         return List.of();
-    }
-
-    /** Whether the files hold that very entry. */
-    public boolean holds(Position position) throws IOException {
-        try {
-            return read(position.index(), position.index(), 1).stream()
-                    .anyMatch(entry -> entry.getTerm() == position.term());
-        } catch (LogFile.DamagedException e) {
-            return false;
-        }
     }
 
     public List<LogFile> segments() throws IOException {

@@ -1,6 +1,7 @@
 package dev.switchyard.raft.store;
 
 import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.message.Wire;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class LogWriter implements AutoCloseable {
 
     /** Futures complete in order, on the writer's thread. */
     public CompletableFuture<Void> append(LogEntryProto entry) {
-        return submit(() -> segments.add(entry));
+        return submit(() -> segments.add(Wire.withoutHint(entry)));
     }
 
     public CompletableFuture<Void> cutFrom(long index) {

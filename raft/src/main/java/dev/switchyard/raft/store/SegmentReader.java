@@ -45,7 +45,7 @@ public final class SegmentReader implements AutoCloseable {
 
     /** An entry as a file holds it. */
     public static byte[] framed(LogEntryProto entry) {
-        Encoder out = new Encoder().putBytes(Wire.encode(entry));
+        Encoder out = new Encoder().putBytes(Wire.encode(Wire.withoutHint(entry)));
         CRC32C crc = new CRC32C();
         crc.update(out.array(), 0, out.size());
         return ByteBuffer.allocate(out.size() + Integer.BYTES)

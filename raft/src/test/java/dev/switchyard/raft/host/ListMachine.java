@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps every entry's text, and the calls that it got. */
@@ -28,6 +29,7 @@ final class ListMachine implements ReplicatedMachine {
     private final NavigableMap<Long, String> entries = new TreeMap<>();
     private final Set<Long> bookmarks = new HashSet<>();
     private List<String> restored = List.of();
+    final List<Bytes> hints = new CopyOnWriteArrayList<>();
     volatile int applied;
     volatile boolean leading;
     volatile boolean removed;
@@ -64,6 +66,14 @@ final class ListMachine implements ReplicatedMachine {
     static String textOf(Bytes entry) {
         String head = new String(entry.array(), entry.offset(), Math.min(64, entry.length()), UTF_8);
         return head.substring(0, head.indexOf('\n'));
+    }
+
+    @Override
+    public void apply(long index, Bytes entry, Bytes hint) {
+        if (!hint.isEmpty()) {
+            hints.add(hint);
+        }
+        apply(index, entry);
     }
 
     @Override

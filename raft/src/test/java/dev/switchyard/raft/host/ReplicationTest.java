@@ -5,6 +5,7 @@ import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
@@ -97,6 +98,29 @@ class ReplicationTest {
             hosts.heal();
             hosts.assertAllHeldBy(ABC);
             assertThat(deposed.texts()).doesNotContain("lost");
+        }
+    }
+
+    @Test
+    void hintReachesEveryReplicaButNoDisk() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            Bytes hint = ListMachine.entry("hint", Replica.MAX_HINT_BYTES - 5);
+            Bytes largest = ListMachine.entry("large", Replica.MAX_ENTRY_BYTES - 6);
+            hosts.machine(hosts.leader()).replica.append(largest, hint).join();
+            for (String name : ABC) {
+                await(name + " has it", () -> hosts.machine(name).texts().contains("large"));
+                assertThat(hosts.machine(name).hints).map(Bytes::copy).containsExactly(hint.copy());
+            }
+            hosts.stopAll();
+            for (String name : ABC) {
+                hosts.start(name);
+            }
+            for (String name : ABC) {
+                await(name + " has it again", () -> hosts.machine(name).texts().contains("large"));
+                assertThat(hosts.machine(name).hints).isEmpty();
+            }
         }
     }
 

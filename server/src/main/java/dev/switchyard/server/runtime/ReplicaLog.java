@@ -9,7 +9,12 @@ import java.util.concurrent.Executor;
 public record ReplicaLog(Replica replica, Executor loop, Runnable afterDoubt) implements Log {
     @Override
     public void append(Bytes entry, Runnable onDoubt) {
-        replica.append(entry).whenComplete((committed, error) -> {
+        append(entry, Bytes.EMPTY, onDoubt);
+    }
+
+    @Override
+    public void append(Bytes entry, Bytes hint, Runnable onDoubt) {
+        replica.append(entry, hint).whenComplete((committed, error) -> {
             if (error != null) {
                 loop.execute(() -> {
                     onDoubt.run();
