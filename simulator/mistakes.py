@@ -69,6 +69,12 @@ MISTAKES = {
     "a run is judged without waiting for the disk": [
         ("Admission", "if (search != null) {", "if (false) {"),
     ],
+    "the identity store loses older identities with the claims that it drops": [
+        ("Screening", "chains.unlinkClaims();", ""),
+    ],
+    "the identity store starts from files that follow a gap": [
+        ("Recovered", "all.get(next).afterIndex() <= covered;", "(best == null || all.get(next).afterIndex() <= covered);"),
+    ],
     "ticks are applied out of order, in control": [
         ("Timeline", "if (tickS <= timeS())", "if (tickS == timeS())"),
     ],
@@ -236,7 +242,7 @@ MISTAKES = {
 
 
 def source_of(name):
-    (path,) = [path for module in ("core", "simulator") for path in (ROOT / module / "src/main").rglob(name + ".java")]
+    (path,) = [path for module in ("core", "storage", "simulator") for path in (ROOT / module / "src/main").rglob(name + ".java")]
     return path
 
 

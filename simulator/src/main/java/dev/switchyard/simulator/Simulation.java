@@ -1,5 +1,6 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.simulator.world.RealFiles;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
@@ -22,6 +23,9 @@ final class Simulation {
 
     private static final List<List<Long>> WINDOW_SIZES =
             List.of(List.of(2L), List.of(2L, 6L), List.of(2L, 4L, 12L), List.of(3L, 9L), List.of(5L, 10L));
+
+    /** One seed in so many keeps identities in the production store, on real files. */
+    static final int REAL_FILES_EVERY = 25;
 
     final World world;
     final Settings settings;
@@ -49,6 +53,7 @@ final class Simulation {
     static Simulation of(long seed, Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed);
         World world = new World(random, START_MS + random.nextInt(60_000), trace);
+        world.files = seed % REAL_FILES_EVERY == 0 ? new RealFiles() : null;
         int shards = world.oneOf(List.of(1, 1, 2, 3));
         int perShard = world.between(1, shards == 1 ? 4 : 2);
         Settings settings = new Settings(
@@ -68,12 +73,22 @@ final class Simulation {
     }
 
     private static Settings withRoomToSplit(Settings settings) {
-        return settings.withPartitions(settings.logs() * 4 + settings.ledgerShards())
-                .withLedgerShards(settings.ledgerShards());
+        int logs = settings.logs();
+        // Half of them start each tenant in one log, and spread it with each split.
+        Settings roomy = settings.latenessS() % 2 == 0
+                ? settings.withPartitions(logs * 4).withSpread(4, logs)
+                : settings.withPartitions(logs * 4 + settings.ledgerShards());
+        return roomy.withLedgerShards(settings.ledgerShards());
     }
 
     /** Runs traffic, commands and faults for that long, and then demands a full recovery. Throws if a promise breaks. */
     void run(long troubleMs) {
+        try (RealFiles unused = world.files) {
+            troubleAndRecover(troubleMs);
+        }
+    }
+
+    private void troubleAndRecover(long troubleMs) {
         AtomicBoolean troubled = new AtomicBoolean(true);
         Faults faults = new Faults(this);
         faults.start(client.machine, troubled::get);

@@ -21,6 +21,7 @@ class SimulatorTest {
     @Test
     void aSeedCommitsTheSameEntriesEveryTime() {
         assertThat(digest(7)).isEqualTo(digest(7)).isNotEqualTo(digest(8));
+        assertThat(digest(Simulation.REAL_FILES_EVERY)).isEqualTo(digest(Simulation.REAL_FILES_EVERY));
     }
 
     @Test

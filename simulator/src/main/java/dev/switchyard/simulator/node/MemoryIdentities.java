@@ -12,11 +12,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An {@link IdentityStore} with room of its own. Once a generation may be forgotten, it is found only by its events'
+ * A quick model of an {@link IdentityStore}, with room of its own. Once a generation may be forgotten, it is found only by its events'
  * times and after a search, as if on disk. It is then forgotten at once or a little later, so replicas differ.
  */
-public final class MemoryIdentities implements IdentityStore {
-    private static final List<Integer> LONGER_S = List.of(0, 0, 3, 10, 1000);
+final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
+    static final List<Integer> LONGER_S = List.of(0, 0, 3, 10, 1000);
 
     private record Print(long high, long low) {}
 
@@ -33,13 +33,33 @@ public final class MemoryIdentities implements IdentityStore {
     private long forgottenThroughS = Long.MIN_VALUE;
     private long served;
 
-    MemoryIdentities(World world) {
+    static final class Disk implements IdentityDisk {
+        private MemoryIdentities store;
+
+        Disk(World world) {
+            store = new MemoryIdentities(world);
+        }
+
+        @Override
+        public IdentityStore open(@Nullable Saved snapshot, long index, boolean cached) {
+            MemoryIdentities stored = snapshot == null ? new MemoryIdentities(store.world) : (MemoryIdentities) snapshot;
+            store = (cached ? store : stored).through(Long.MAX_VALUE);
+            return store;
+        }
+
+        @Override
+        public Saved save(long throughIndex) {
+            return store.through(throughIndex);
+        }
+    }
+
+    private MemoryIdentities(World world) {
         this.world = world;
         longerS = world.oneOf(LONGER_S);
     }
 
     /** What a snapshot at that index holds; or, for a later index, what a restart finds on disk. */
-    MemoryIdentities through(long index) {
+    private MemoryIdentities through(long index) {
         MemoryIdentities copy = new MemoryIdentities(world);
         closed.stream().filter(generation -> generation.lastIndex <= index).forEach(copy.closed::add);
         copy.coveredIndex = Math.min(index, coveredIndex);

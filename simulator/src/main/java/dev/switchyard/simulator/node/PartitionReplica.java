@@ -1,5 +1,6 @@
 package dev.switchyard.simulator.node;
 
+import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.cluster.Births;
@@ -32,14 +33,14 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private static final long LINGER_MS = 100;
 
-    public record Snapshot(Bytes checkpoint, MemoryIdentities identities) {}
+    public record Snapshot(Bytes checkpoint, IdentityDisk.Saved identities) {}
 
     final LedgerLine ledger;
     private final Node node;
     private final int partition;
     private final Settings settings;
     private final IdentityKey key;
-    private MemoryIdentities identities;
+    private final IdentityDisk disk;
     private PartitionState state;
     private @Nullable PartitionLeader leader;
     private @Nullable BackfillHost backfills;
@@ -57,8 +58,8 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         ledger = node.lineFor(partition);
         settings = charter.settings();
         key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
-        identities = new MemoryIdentities(world);
-        state = stateFrom(Checkpoint.START);
+        disk = world.files == null ? new MemoryIdentities.Disk(world) : new RealIdentityDisk(machine, settings, world.files);
+        state = stateFrom(null, false);
         node.onTimeline(this::poll);
     }
 
@@ -68,10 +69,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         endBackfills();
         endLanes();
         timerAtMs = Long.MAX_VALUE;
-        MemoryIdentities stored = snapshot == null ? new MemoryIdentities(world) : snapshot.identities;
-        identities = (ownDisk && world.chance(0.7) ? identities : stored).through(Long.MAX_VALUE);
-        Checkpoint from = snapshot == null ? Checkpoint.START : Checkpoint.decode(snapshot.checkpoint);
-        state = stateFrom(from);
+        state = stateFrom(snapshot, ownDisk && world.chance(0.7));
     }
 
     /** Founds it from its parent on this node. Once the split is over, it copies a peer's snapshot as an empty disk does. */
@@ -98,11 +96,13 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         Inheritance left = all.logs(settings) == split.logs() ? parent.state.inheritance(split, all) : null;
         return left == null
                 ? seed
-                : new Snapshot(left.start().encode(), parent.identities.through(left.identitiesThrough()));
+                : new Snapshot(left.start().encode(), parent.disk.save(left.identitiesThrough()));
     }
 
     /** Replicas keep none, some or all of their parked events, and workers must reach the same commits from each. */
-    private PartitionState stateFrom(Checkpoint from) {
+    private PartitionState stateFrom(@Nullable Snapshot snapshot, boolean cached) {
+        Checkpoint from = snapshot == null ? Checkpoint.START : Checkpoint.decode(snapshot.checkpoint);
+        IdentityStore identities = disk.open(snapshot == null ? null : snapshot.identities, appliedIndex(), cached);
         long keptBytes = List.of(0L, 1_000L, Long.MAX_VALUE).get(world.random.nextInt(3));
         return new PartitionState(settings, key, identities, from, List.of(), ParkingRoom.keeping(keptBytes));
     }
@@ -120,7 +120,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         poll();
         Checkpoint point = state.takeTrimPoint(2 * settings.flushS());
         if (point != null) {
-            trim(point.index(), new Snapshot(point.encode(), identities.through(point.index())));
+            trim(point.index(), new Snapshot(point.encode(), disk.save(point.index())));
         }
     }
 

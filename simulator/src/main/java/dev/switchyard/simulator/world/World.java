@@ -1,5 +1,6 @@
 package dev.switchyard.simulator.world;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -18,6 +19,8 @@ public final class World {
 
     public final SplittableRandom random;
     public Weather weather = Weather.CALM;
+    /** Null where disks are only modelled, which is quicker. */
+    public @Nullable RealFiles files;
 
     private final PriorityQueue<Task> tasks = new PriorityQueue<>();
     private final Consumer<String> trace;
