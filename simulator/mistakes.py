@@ -69,8 +69,8 @@ MISTAKES = {
     "a run is judged without waiting for the disk": [
         ("Admission", "if (search != null) {", "if (false) {"),
     ],
-    "the identity store loses older identities with the claims that it drops": [
-        ("Screening", "chains.unlinkClaims();", ""),
+    "the identity store takes a new leader's screen for complete": [
+        ("Finder", "Math.max(first, screening.unscreenedTables())", "first"),
     ],
     "the identity store starts from files that follow a gap": [
         ("Recovered", "all.get(next).afterIndex() <= covered;", "(best == null || all.get(next).afterIndex() <= covered);"),

@@ -1,12 +1,12 @@
 package dev.switchyard.simulator;
 
-import dev.switchyard.simulator.world.RealFiles;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.check.Referee;
 import dev.switchyard.simulator.node.Cluster;
+import dev.switchyard.simulator.world.RealFiles;
 import dev.switchyard.simulator.world.World;
 import java.time.Instant;
 import java.util.List;

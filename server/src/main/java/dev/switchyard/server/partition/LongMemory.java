@@ -13,11 +13,14 @@ import java.util.function.Supplier;
 
 /** What a node's identity stores share: how much they may keep, and the threads that search their files. */
 final class LongMemory implements AutoCloseable {
+    /** They mostly wait for the disk, which serves many reads at once. */
+    private static final int SEARCHERS = 16;
+
     private final Charter charter;
     private final Supplier<Timeline> timeline;
     private final long mostWaitingBytes;
     private final AtomicLong waitingBytes = new AtomicLong();
-    private final ExecutorService searchers = Pools.start("identity-search");
+    private final ExecutorService searchers = Pools.start("identity-search", SEARCHERS, Thread.NORM_PRIORITY);
     private volatile Allowance allowance = Allowance.UNLIMITED;
 
     /** @param mostWaitingBytes of runs that wait for the disk, so that a rewound source leaves room for live ones */

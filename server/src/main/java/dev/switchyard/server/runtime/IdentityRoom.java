@@ -91,7 +91,7 @@ public final class IdentityRoom {
         if (state == Memory.FULL && Loop.nowMs() >= warnAtMs) {
             warnAtMs = Loop.nowMs() + WARN_EVERY_MS;
             LOG.warn(
-                    "This node must remember {} identities and has memory for {}: its partitions refuse events until"
+                    "This node must remember {} identities and has memory for {}: its logs refuse events until"
                             + " some expire. Add nodes or memory.",
                     needed,
                     limit);

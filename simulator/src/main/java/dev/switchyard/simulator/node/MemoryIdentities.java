@@ -42,7 +42,8 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
 
         @Override
         public IdentityStore open(@Nullable Saved snapshot, long index, boolean cached) {
-            MemoryIdentities stored = snapshot == null ? new MemoryIdentities(store.world) : (MemoryIdentities) snapshot;
+            MemoryIdentities stored =
+                    snapshot == null ? new MemoryIdentities(store.world) : (MemoryIdentities) snapshot;
             store = (cached ? store : stored).through(Long.MAX_VALUE);
             return store;
         }

@@ -1,6 +1,5 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.cluster.Births;
@@ -11,6 +10,7 @@ import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Deferred;
+import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.core.partition.Inheritance;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PartitionLeader;
@@ -58,7 +58,9 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         ledger = node.lineFor(partition);
         settings = charter.settings();
         key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
-        disk = world.files == null ? new MemoryIdentities.Disk(world) : new RealIdentityDisk(machine, settings, world.files);
+        disk = world.files == null
+                ? new MemoryIdentities.Disk(world)
+                : new RealIdentityDisk(machine, settings, world.files);
         state = stateFrom(null, false);
         node.onTimeline(this::poll);
     }
@@ -94,9 +96,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
                 .orElseThrow();
         Routing all = node.timeline().routing();
         Inheritance left = all.logs(settings) == split.logs() ? parent.state.inheritance(split, all) : null;
-        return left == null
-                ? seed
-                : new Snapshot(left.start().encode(), parent.disk.save(left.identitiesThrough()));
+        return left == null ? seed : new Snapshot(left.start().encode(), parent.disk.save(left.identitiesThrough()));
     }
 
     /** Replicas keep none, some or all of their parked events, and workers must reach the same commits from each. */

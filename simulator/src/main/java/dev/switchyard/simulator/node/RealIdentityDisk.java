@@ -39,9 +39,15 @@ final class RealIdentityDisk implements IdentityDisk {
                 machine.world.oneOf(List.of(Long.MIN_VALUE, Long.MAX_VALUE)),
                 Long.MIN_VALUE);
         host = new DiskIdentityStore.Host(
-                settings, () -> allowance, () -> Long.MIN_VALUE, this::later, this::later, damage -> {
+                settings,
+                () -> allowance,
+                () -> Long.MIN_VALUE,
+                this::later,
+                this::later,
+                damage -> {
                     throw damage;
-                });
+                },
+                () -> 0);
         files.beforeDeleting(this::close);
     }
 

@@ -1,12 +1,12 @@
 package dev.switchyard.simulator.world;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Simulated time and chance. Everything runs on the caller's thread, so a seed fixes the whole run. */
 public final class World {

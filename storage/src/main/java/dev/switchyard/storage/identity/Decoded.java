@@ -2,7 +2,7 @@ package dev.switchyard.storage.identity;
 
 import java.util.Arrays;
 
-/** Stored fingerprints, as plain columns for the loops that build tables and screens. */
+/** Fingerprints as plain columns, for the loops that sort them and build tables and screens. */
 final class Decoded {
     long[] highs = new long[0];
     int[] lows = new int[0];
@@ -17,5 +17,11 @@ final class Decoded {
             lows = Arrays.copyOf(lows, 2 * size);
         }
         return first;
+    }
+
+    void append(Decoded others) {
+        int first = extend(others.size);
+        System.arraycopy(others.highs, 0, highs, first, others.size);
+        System.arraycopy(others.lows, 0, lows, first, others.size);
     }
 }

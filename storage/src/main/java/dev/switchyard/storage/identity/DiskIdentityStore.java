@@ -24,12 +24,8 @@ import org.jspecify.annotations.Nullable;
  * are then searched on disk by an event's time. Later the oldest files are forgotten.
  */
 public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
-    /** The open segment takes about 15 bytes an identity, so it is kept to a small share of them. */
-    private static final int MIN_SEGMENTS = 64;
-    /** Each file must be made, synced and linked, so a small store allows it a larger share, of up to 3 MB. */
-    private static final int MIN_SMALL_SEGMENTS = 16;
-
-    private static final int SMALL_SEGMENT_ENTRIES = 200_000;
+    /** A new leader must index the tail before it can judge, so a large generation is cut into segments of this size. */
+    private static final int SEGMENT_ENTRIES = 6_000_000;
 
     /**
      * What a store needs of its node.
@@ -46,12 +42,23 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             LongSupplier inheritedThroughS,
             Executor background,
             Executor syncer,
-            Consumer<DamagedFileException> damaged) {}
+            Consumer<DamagedFileException> damaged,
+            LongSupplier nanoTime) {
+        public Host(
+                Settings settings,
+                Supplier<Allowance> allowance,
+                LongSupplier inheritedThroughS,
+                Executor background,
+                Executor syncer,
+                Consumer<DamagedFileException> damaged) {
+            this(settings, allowance, inheritedThroughS, background, syncer, damaged, System::nanoTime);
+        }
+    }
 
     private final Path folder;
     private final Host host;
     private final long run = ThreadLocalRandom.current().nextLong();
-    private final OpenSegment open = new OpenSegment();
+    private final Tail tail = new Tail();
     private final OpenFiles files = new OpenFiles();
     private final Volumes volumes;
     private final SegmentWriter writer;
@@ -75,10 +82,10 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         this.folder = folder;
         this.host = host;
         unloaded = recovered.volumes();
-        volumes = new Volumes(unloaded, host.background);
+        volumes = new Volumes(unloaded, tail);
         writer = new SegmentWriter(folder, host.background, host.syncer);
-        screening = new Screening(volumes, open);
-        finder = new Finder(volumes, open, screening, files);
+        screening = new Screening(volumes, tail);
+        finder = new Finder(volumes, screening, files, host.nanoTime);
         forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files);
         upkeep = new Upkeep(volumes, screening, writer, host.background, forgetting::retire);
         closedThrough = recovered.coveredThrough();
@@ -109,7 +116,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     }
 
     /**
-     * Reads the stored tables, and builds one for the newest segments, without which nothing can be looked up. All other
+     * Reads the stored tables, and builds those of single segments, without which nothing can be looked up. All other
      * calls may go on meanwhile, so this one blocks a thread that is not the store's own. Call it once.
      *
      * @param own runs a task on the store's thread
@@ -147,35 +154,22 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     @Override
     public void add(Fingerprints identities, long earliestS, long latestS) {
         requireOpen();
-        if (!open.isClaimed(identities)) {
-            // They are another leader's, and the screen lacks them.
-            open.dropClaims();
-            screening.close();
+        if (!tail.isClaimed(identities)) {
+            screening.follow(identities);
         }
-        EventTimes times = new EventTimes(earliestS, latestS);
-        for (int from = 0; from < identities.size(); ) {
-            if (open.count() == 0) {
-                long held = Math.max(volumes.entriesInMemory(), forgetting.neededEntries());
-                open.expect(Math.max(held / MIN_SEGMENTS, Math.min(held / MIN_SMALL_SEGMENTS, SMALL_SEGMENT_ENTRIES)));
-            }
-            long room = Math.min(open.space(), volumes.room(forgetting.neededEntries()) - open.count());
-            int length = (int) Math.min(identities.size() - from, room);
-            open.add(identities, from, length, times);
-            from += length;
-            if (from < identities.size()) {
-                seal(null);
-            }
+        if (tail.openCount() >= SEGMENT_ENTRIES && identities.size() > 0) {
+            seal(null);
         }
+        tail.add(identities.size(), new EventTimes(earliestS, latestS));
         tend();
     }
 
     private void seal(Segment.@Nullable End end) {
-        long offset = unclosed.stream().mapToLong(Segment::count).sum();
-        Segment segment = open.seal(folder, new Segment.Key(run, openAfterIndex, offset), end);
+        long offset = Segment.entries(unclosed);
+        Segment.Key key = new Segment.Key(run, openAfterIndex, offset);
+        Segment segment = Segment.of(folder, key, tail.openCount(), tail.times(), end);
         unclosed.add(segment);
-        volumes.add(segment);
-        upkeep.look();
-        writer.write(segment);
+        volumes.add(segment, tail.seal(), writer);
     }
 
     @Override
@@ -195,7 +189,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     @Override
     public void dropClaims() {
-        open.dropClaims();
+        tail.dropClaims();
     }
 
     @Override
@@ -216,16 +210,15 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             return;
         }
         closedThrough = logIndex;
-        if (open.count() == 0) {
-            open.clear();
-        } else {
+        screening.generationEnded();
+        tail.shrink();
+        if (tail.openCount() > 0) {
             Segment.End end = new Segment.End(logIndex, keepThrough, logTimeS);
             seal(end);
             unclosed.forEach(segment -> segment.closeGeneration(end));
             unclosed.clear();
             openAfterIndex = logIndex;
         }
-        open.shrinkClaims();
     }
 
     @Override
@@ -239,6 +232,9 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     /** Takes in what the background has done, forgets what is due, and starts the next job. */
     private void tend() {
+        if (volumes.takeTables()) {
+            upkeep.look();
+        }
         if (!isLoaded()) {
             return;
         }
@@ -249,7 +245,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         }
         if (forgettingDue && !upkeep.isBusy()) {
             forgettingDue = false;
-            forgetting.keepWithin(host.allowance.get(), open.count());
+            forgetting.keepWithin(host.allowance.get());
             holdings = forgetting.holdings();
         }
         upkeep.startNext(forgetting.served(), host.settings.logs());
@@ -266,7 +262,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             throw new IllegalArgumentException("no generation has closed at index " + logIndex);
         }
         List<Segment> segments = through(logIndex);
-        List<Path> tagFiles = volumes.full().stream()
+        List<Path> tagFiles = volumes.all().stream()
                 .filter(volume -> isThrough(volume.segments().get(0), logIndex))
                 .map(Volume::file)
                 .filter(Objects::nonNull)
@@ -306,26 +302,22 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     /** How many identities it remembers, in memory or on disk. */
     public long size() {
-        return volumes.entries() + open.count();
+        return volumes.entries() + tail.openCount();
     }
 
     /** How many it finds whatever their time. */
     public long sizeInMemory() {
-        return (isLoaded() ? volumes.entriesInMemory() : forgetting.neededEntries()) + open.count();
+        return (isLoaded() ? volumes.entriesInMemory() : forgetting.neededEntries()) + tail.openCount();
     }
 
     /** How many {@code lateness} needs in memory. */
     public long neededSize() {
-        return forgetting.neededEntries() + open.count();
+        return forgetting.neededEntries() + tail.openCount();
     }
 
     /** On and off the heap, with a table that is being built, and without the operating system's cache of the files. */
     public long memoryBytes() {
-        return volumes.memoryBytes()
-                + upkeep.memoryBytes()
-                + screening.memoryBytes()
-                + open.memoryBytes()
-                + writer.unwrittenBytes();
+        return volumes.memoryBytes() + upkeep.memoryBytes() + screening.memoryBytes() + tail.memoryBytes();
     }
 
     /** Any thread may ask. */
@@ -346,8 +338,9 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         if (!closed) {
             closed = true;
             screening.close();
-            upkeep.close();
             writer.close();
+            tail.close();
+            upkeep.close();
             files.close();
         }
     }

@@ -4,6 +4,7 @@ import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityLookup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that settle which identities of one run are in the store's files. */
@@ -15,13 +16,16 @@ final class FileSearch implements IdentityLookup.Search {
     private final int identities;
     private final long throughSerial;
     private final long retirements;
+    private final LongSupplier nanoTime;
+    private long nanos;
     private @Nullable DamagedFileException failure;
 
     /**
-     * @param throughSerial that of the newest segment so far
+     * @param throughSerial that of the newest segment that it covers
      * @param retirements how often the store has retired files so far
      */
-    FileSearch(int identities, long throughSerial, long retirements) {
+    FileSearch(int identities, long throughSerial, long retirements, LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
         this.identities = identities;
         this.throughSerial = throughSerial;
         this.retirements = retirements;
@@ -49,6 +53,7 @@ final class FileSearch implements IdentityLookup.Search {
     }
 
     void read(OpenFiles files) {
+        long startNanos = nanoTime.getAsLong();
         boolean[] found = new boolean[identities];
         for (Read read : reads) {
             if (!found[read.identity] && read.where.contains(read.high, read.low, files)) {
@@ -56,6 +61,11 @@ final class FileSearch implements IdentityLookup.Search {
                 hits.add(read);
             }
         }
+        nanos = nanoTime.getAsLong() - startNanos;
+    }
+
+    long nanosEach() {
+        return nanos / reads.size();
     }
 
     /**

@@ -4,29 +4,39 @@ import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.EventFormat;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds identities in a store. It does a few reads itself, and hands many, or any of old files, to another thread. */
+/**
+ * Finds identities in a store. It does a few reads itself. It hands many to another thread, and so it does any of old
+ * files, and all while reads are waiting for the disk.
+ */
 final class Finder {
     /** Resends are usually few and recent, so that the page cache has them. */
     private static final int PROMPT_READS = 8;
 
     private static final int EVENTS_PER_PROMPT_READ = 8;
-    private static final int PREFETCHED = 16;
+    /** Ten times what a read from the page cache takes. */
+    private static final long SLOW_READ_NANOS = 50_000;
+    /** So that one pause of the thread is not taken for a slow disk. */
+    private static final long LONGEST_COUNTED_NANOS = 1_000_000;
+
+    private static final int AVERAGED_SEARCHES = 32;
 
     private final Volumes volumes;
-    private final OpenSegment open;
     private final Screening screening;
     private final OpenFiles files;
+    private final LongSupplier nanoTime;
     private final Probes probes = new Probes();
-    private final Fingerprints suspects = new Fingerprints();
     /** Where each suspect is in the run. */
     private int[] places = new int[0];
 
-    Finder(Volumes volumes, OpenSegment open, Screening screening, OpenFiles files) {
+    private long usualReadNanos;
+
+    Finder(Volumes volumes, Screening screening, OpenFiles files, LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
         this.volumes = volumes;
-        this.open = open;
         this.screening = screening;
         this.files = files;
     }
@@ -36,13 +46,16 @@ final class Finder {
         Arrays.fill(found, 0, identities.size(), false);
         long searchedSerial = -1;
         if (finished != null && finished.isComplete(volumes.retirements())) {
-            finished.report(found);
+            report(finished, found);
             searchedSerial = finished.throughSerial();
         }
-        FileSearch search = new FileSearch(identities.size(), volumes.serial(), volumes.retirements());
+        FileSearch search =
+                new FileSearch(identities.size(), volumes.tabledThroughSerial(), volumes.retirements(), nanoTime);
         List<Volume> old = onDiskFor(identities, timesNanos, found, searchedSerial);
-        screen(identities, found, old.isEmpty());
-        probe(identities, searchedSerial, search);
+        places = places.length < identities.size() ? new int[2 * identities.size()] : places;
+        boolean slow = usualReadNanos > SLOW_READ_NANOS && searchedSerial < 0;
+        int suspects = screening.screen(identities, found, old.isEmpty() && !slow, places);
+        probe(identities, suspects, found, searchedSerial, search);
         int fromMemory = search.size();
         for (Volume volume : old) {
             for (int i = 0; i < identities.size(); i++) {
@@ -53,52 +66,47 @@ final class Finder {
         }
         boolean many =
                 searchedSerial < 0 && fromMemory > Math.max(PROMPT_READS, identities.size() / EVENTS_PER_PROMPT_READ);
-        if (many || !old.isEmpty()) {
+        if (slow && search.size() == 0) {
+            return find(identities, timesNanos, found, search);
+        } else if (slow || many || !old.isEmpty()) {
             // A search stands alone, so one that a volume has outrun by leaving memory starts again.
             return searchedSerial < 0 ? search : find(identities, timesNanos, found, null);
         }
         if (search.size() > 0) {
             search.read(files);
-            search.report(found);
+            report(search, found);
         }
         return null;
     }
 
-    /** Finds those of the open segment, and leaves as suspects the others that may be in memory. */
-    private void screen(Fingerprints identities, boolean[] found, boolean beforeClaims) {
-        int count = screening.suspect(identities, beforeClaims);
-        int[] screened = screening.places();
-        places = places.length < count ? new int[2 * count] : places;
-        suspects.clear();
-        for (int k = 0; k < count; k++) {
-            if (k % PREFETCHED == 0) {
-                open.prefetch(identities, screened, k, Math.min(count, k + PREFETCHED));
-            }
-            int i = screened[k];
-            found[i] = found[i] || open.contains(identities.high(i), (int) identities.low(i));
-            if (!found[i]) {
-                places[suspects.size()] = i;
-                suspects.add(identities.high(i), identities.low(i));
-            }
+    private void report(FileSearch search, boolean[] found) {
+        search.report(found);
+        if (search.size() > 0) {
+            usualReadNanos +=
+                    (Math.min(LONGEST_COUNTED_NANOS, search.nanosEach()) - usualReadNanos) / AVERAGED_SEARCHES;
         }
     }
 
-    private void probe(Fingerprints identities, long searchedSerial, FileSearch search) {
-        List<Volume> held = volumes.inMemory();
-        TagTable[] tables = volumes.tables();
-        probes.find(suspects, tables, (suspect, table, line, slots) -> {
-            Volume volume = held.get(table);
-            if (tables[table].hasStamps()) {
-                for (int rest = slots; rest != 0; rest &= rest - 1) {
-                    Segment segment = volume.stamped(tables[table].stamp(line, Integer.numberOfTrailingZeros(rest)));
-                    if (segment != null && segment.serial() > searchedSerial) {
-                        search.add(segment, identities, places[suspect]);
-                    }
-                }
-            } else if (volume.last().serial() > searchedSerial) {
-                search.add(volume, identities, places[suspect]);
+    private void probe(Fingerprints identities, int suspects, boolean[] found, long searchedSerial, FileSearch search) {
+        List<Volume> tabled = volumes.tabled();
+        int first = 0;
+        while (searchedSerial >= 0
+                && first < tabled.size()
+                && tabled.get(first).last().serial() <= searchedSerial) {
+            first++;
+        }
+        Probes.Matches read =
+                (identity, table, place) -> search.add(tabled.get(table).at(place), identities, identity);
+        int screened = Math.max(first, screening.unscreenedTables());
+        probes.find(identities, places, suspects, volumes.tables(), screened, tabled.size(), read);
+        if (screened > first) {
+            int count = 0;
+            for (int i = 0; i < identities.size(); i++) {
+                places[count] = i;
+                count += found[i] ? 0 : 1;
             }
-        });
+            probes.find(identities, places, count, volumes.tables(), first, screened, read);
+        }
     }
 
     /** The volumes on disk that must be searched. Oldest first, since most events are accepted just after their time. */

@@ -52,12 +52,13 @@ final class Forgetting {
     }
 
     void countExpired() {
-        expiredEntries = expired().stream().mapToLong(Segment::count).sum();
+        expiredEntries = Segment.entries(expired());
     }
 
     private List<Segment> expired() {
-        return volumes.oldest(
-                segment -> segment.isExpiredAt(served) && segment.times().latestS() != Extent.UNKNOWN_S);
+        return volumes.oldest(segment -> segment.isExpiredAt(served)
+                && segment.serial() <= volumes.tabledThroughSerial()
+                && segment.times().latestS() != Extent.UNKNOWN_S);
     }
 
     void date(long logTimeS) {
@@ -76,8 +77,7 @@ final class Forgetting {
         }
     }
 
-    /** @param openEntries how many identities the open segment has */
-    void keepWithin(Allowance allowance, int openEntries) {
+    void keepWithin(Allowance allowance) {
         long longerS = Math.max(0, allowance.rememberS() - settings.latenessS());
         List<Segment> expired = expired();
         List<Segment> forgotten = expired.stream()
@@ -85,13 +85,13 @@ final class Forgetting {
                         segment.isExpiredAt(served - longerS) || endOf(segment).closedAtS() <= allowance.diskAfterS())
                 .toList();
         if (!forgotten.isEmpty()) {
-            forget(forgotten, openEntries);
+            forget(forgotten);
         }
         leaveMemory(expired.size() - forgotten.size(), allowance);
         countExpired();
     }
 
-    private void forget(List<Segment> oldest, int openEntries) {
+    private void forget(List<Segment> oldest) {
         long latestS = oldest.stream()
                 .mapToLong(segment -> segment.times().latestS())
                 .max()
@@ -100,14 +100,14 @@ final class Forgetting {
         long boundS = timeS == 0 ? latestS : timeS - settings.latenessS();
         boolean undated = oldest.get(oldest.size() - 1).header().format() == SegmentFormat.UNDATED;
         extent = extent.forgot(endOf(oldest.get(oldest.size() - 1)), undated ? Math.min(latestS, boundS) : latestS);
-        retire(volumes.forget(oldest, openEntries));
+        retire(volumes.forget(oldest));
     }
 
     private void leaveMemory(int expiredSegments, Allowance allowance) {
         int left = expiredSegments;
-        for (Volume volume : volumes.full()) {
+        for (Volume volume : volumes.all()) {
             left -= volume.segments().size();
-            if (left < 0 || volume.file() == null) {
+            if (left < 0) {
                 return;
             }
             Segment.End end = endOf(volume.last());
@@ -138,10 +138,12 @@ final class Forgetting {
             List<Segment> expired = volume.segments()
                     .subList(0, Math.min(left, volume.segments().size()));
             left -= expired.size();
-            TagFile file = expired.size() == volume.segments().size() ? volume.file() : null;
+            boolean whole = expired.size() == volume.segments().size();
+            TagFile file = whole ? volume.file() : null;
             long diskBytes = expired.stream().mapToLong(Segment::fileBytes).sum() + (file == null ? 0 : file.bytes());
             long closedAtS = endOf(expired.get(expired.size() - 1)).closedAtS();
-            spare.add(new Holdings.Spare(closedAtS, file == null ? 0 : volume.memoryBytes(), diskBytes));
+            spare.add(
+                    new Holdings.Spare(closedAtS, whole && volume.isInMemory() ? volume.memoryBytes() : 0, diskBytes));
         }
         // Times that an older release did not store are known once the partition has had a leader.
         return extent.rememberedSinceS() == Extent.UNKNOWN_S

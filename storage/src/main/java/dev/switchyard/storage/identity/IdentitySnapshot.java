@@ -31,8 +31,7 @@ public final class IdentitySnapshot implements AutoCloseable {
      */
     public void verify() throws IOException {
         writer.flush();
-        SegmentReader reader = new SegmentReader();
-        segments.forEach(segment -> segment.verify(reader));
+        segments.forEach(Segment::verify);
     }
 
     /** Hard-links the files, without syncing them. */

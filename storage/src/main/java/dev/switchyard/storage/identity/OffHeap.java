@@ -9,6 +9,20 @@ record OffHeap(long allocation, long start, long bytes) {
     /** Small steps let safepoints in. */
     private static final int ZEROED_AT_ONCE = 1 << 20;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
+    private static int touched;
+
+    /** Loads a range in order, which is far quicker than meeting its lines at random. */
+    static void prefetch(long address, long bytes) {
+        int sum = 0;
+        for (long at = 0; at < bytes; at += LINE_BYTES) {
+            sum += UNSAFE.getByte(address + at);
+        }
+        if (sum == Integer.MIN_VALUE) { // Threads would fight over a line that they always wrote.
+            touched = sum;
+        }
+    }
+
     static OffHeap unset(long bytes) {
         long allocation = UNSAFE.allocateMemory(bytes + LINE_BYTES);
         return new OffHeap(allocation, (allocation + LINE_BYTES - 1) & -LINE_BYTES, bytes);

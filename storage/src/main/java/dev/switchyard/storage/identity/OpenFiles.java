@@ -35,6 +35,12 @@ final class OpenFiles implements AutoCloseable {
         return bytes;
     }
 
+    static void write(FileChannel file, long position, byte[] bytes, int length) throws IOException {
+        for (ByteBuffer rest = ByteBuffer.wrap(bytes, 0, length); rest.hasRemaining(); ) {
+            file.write(rest, position + rest.position());
+        }
+    }
+
     private FileChannel channel(Path file) throws IOException {
         FileChannel channel = channels.get(file);
         if (channel == null) {

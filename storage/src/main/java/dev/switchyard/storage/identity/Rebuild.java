@@ -1,34 +1,34 @@
 package dev.switchyard.storage.identity;
 
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one volume out of some adjacent ones, from their segments. Each table in memory costs a look-up a cache miss, and
+ * Makes one volume out of some adjacent ones, from their segments. Each table in memory costs a look-up two cache misses, and
  * each file costs every snapshot a link.
  *
  * @param groups their segments. Those of one group become one file.
  */
 record Rebuild(List<Volume> old, List<List<Segment>> groups) {
-    static final int TINY_SEGMENT_ENTRIES = 1 << 13;
+    /** Bounds what look-ups cost a new leader until it has a {@link Screen}. */
+    private static final int MOST_TABLES = 20;
+    /** A volume leaves memory as a whole, so it is kept to a share of the store, unless it is small anyway. */
+    private static final int SHARE = 6;
 
-    private static final int SMALL_SEGMENT_ENTRIES = 1 << 19;
-    private static final int MERGED_ENTRIES = 1_500_000;
-    /** Merging writes identities a second time, so a store with few files leaves them. */
+    private static final int MOST_ENTRIES = 1 << 30;
+    private static final int TINY_ENTRIES = 1 << 13;
+    private static final int SMALL_ENTRIES = 1 << 19;
+    private static final int JOINED_ENTRIES = 1_500_000;
+    private static final int LEAST_JOINED = 16;
+    /** Joining writes identities a second time, so a store with few files leaves them. */
     private static final int FEW_FILES = 96;
     /** Segments that are not tiny are left until a node with a replica of every log would have this many. */
     private static final int MANY_FILES_OF_ALL_LOGS = 6000;
-
-    /** Bounds what look-ups cost a new leader until it has a {@link Screen}. */
-    private static final int MOST_TABLES = 20;
-
-    private static final int LEAST_MERGED = 4;
-    private static final long LEAST_WASTED_ENTRIES = 1 << 15;
 
     /**
      * The one that is due, if any.
@@ -36,71 +36,74 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
      * @param served tells which volumes {@code lateness} no longer needs
      */
     static @Nullable Rebuild next(Volumes volumes, long served, int logs) {
-        List<Volume> closed = volumes.full().stream()
-                .filter(volume -> volume.last().generationEnd() != null)
-                .toList();
         long files = volumes.segments().count();
-        for (Volume volume : closed) {
-            boolean worthMore =
-                    files > MANY_FILES_OF_ALL_LOGS / logs && volume.last().isExpiredAt(served);
-            long small = worthMore ? SMALL_SEGMENT_ENTRIES : TINY_SEGMENT_ENTRIES;
-            Rebuild merge = files > FEW_FILES ? merging(volume, small) : null;
-            if (merge != null) {
-                return merge;
-            }
-            if (isMostlyEmpty(volume)) {
-                return of(List.of(volume));
-            }
-        }
-        return volumes.inMemory().size() > MOST_TABLES ? smallestPair(volumes.full()) : null;
+        boolean many = files > MANY_FILES_OF_ALL_LOGS / logs;
+        Predicate<Volume> hasSmallFiles = volume -> !volume.isFresh()
+                && volume.entries() / volume.segments().size()
+                        < (many && volume.last().isExpiredAt(served) ? SMALL_ENTRIES : TINY_ENTRIES);
+        Rebuild join = files > FEW_FILES ? joiningFiles(volumes.all(), hasSmallFiles) : null;
+        return join == null && volumes.tabled().size() > MOST_TABLES ? mergingTables(volumes) : join;
     }
 
-    private static Rebuild of(List<Volume> old) {
-        return new Rebuild(
-                old,
-                old.stream()
-                        .flatMap(volume -> volume.segments().stream())
-                        .map(List::of)
-                        .toList());
-    }
-
-    /** One that is emptying as it expires will soon be gone. */
-    private static boolean isMostlyEmpty(Volume volume) {
-        return volume.isInMemory()
-                && volume.segments().size() == volume.nextStamp()
-                && volume.capacity() - volume.entries() > Math.max(LEAST_WASTED_ENTRIES, volume.entries() / 4);
-    }
-
-    private static @Nullable Rebuild smallestPair(List<Volume> full) {
-        List<Volume> best = null;
-        for (int i = 1; i < full.size(); i++) {
-            List<Volume> pair = List.of(full.get(i - 1), full.get(i));
-            if (pair.stream().allMatch(Volume::isInMemory)
-                    && pair.get(0).segments().size() + pair.get(1).segments().size() <= TagTable.STAMPS
-                    && (best == null || entries(pair) < entries(best))) {
-                best = pair;
+    /** The run that reads the fewest identities for each table that it saves. */
+    private static @Nullable Rebuild mergingTables(Volumes volumes) {
+        List<Volume> all = volumes.all();
+        long mostEntries = Math.max(SMALL_ENTRIES, Math.min(MOST_ENTRIES, volumes.entriesInMemory() / SHARE));
+        List<Volume> best = List.of();
+        long bestCost = Long.MAX_VALUE;
+        for (int from = 0; from < all.size(); from++) {
+            int longest = all.get(from).table() == null ? from : endOfRun(all, from, mostEntries, v -> !v.isFresh());
+            long entries = all.get(from).entries();
+            for (int last = from + 1; last < longest; last++) {
+                entries += all.get(last).entries();
+                if (entries / (last - from) <= bestCost) {
+                    bestCost = entries / (last - from);
+                    best = List.copyOf(all.subList(from, last + 1));
+                }
             }
         }
-        return best == null ? null : of(best);
+        return best.isEmpty()
+                ? null
+                : new Rebuild(
+                        best, Volume.segmentsOf(best).stream().map(List::of).toList());
     }
 
-    private static long entries(List<Volume> volumes) {
-        return volumes.stream().mapToLong(Volume::entries).sum();
+    /** The first run that would leave far fewer files. */
+    private static @Nullable Rebuild joiningFiles(List<Volume> all, Predicate<Volume> hasSmallFiles) {
+        for (int from = 0, end; from < all.size(); from = Math.max(end, from + 1)) {
+            end = endOfRun(all, from, JOINED_ENTRIES, hasSmallFiles);
+            List<Volume> run = List.copyOf(all.subList(from, end));
+            List<Segment> segments = Volume.segmentsOf(run);
+            List<List<Segment>> groups = new ArrayList<>();
+            for (int first = 0;
+                    first < segments.size();
+                    first += groups.get(groups.size() - 1).size()) {
+                groups.add(segments.subList(first, endOfGroup(segments, first)));
+            }
+            boolean enough = segments.size() >= LEAST_JOINED || entries(run) > SMALL_ENTRIES;
+            if (enough && 2 * groups.size() <= segments.size()) {
+                return new Rebuild(run, groups);
+            }
+        }
+        return null;
     }
 
-    /** Null unless it would leave far fewer files. */
-    private static @Nullable Rebuild merging(Volume volume, long small) {
-        List<Segment> segments = volume.segments();
-        if (segments.size() < LEAST_MERGED || volume.entries() / segments.size() >= small) {
-            return null;
+    /** A run is all in memory or all on disk, and one table can name its segments. Only its first volume may be too large. */
+    private static int endOfRun(List<Volume> all, int from, long mostEntries, Predicate<Volume> fit) {
+        long entries = 0;
+        int segments = 0;
+        for (int end = from; end < all.size(); end++) {
+            Volume volume = all.get(end);
+            entries += volume.entries();
+            segments += volume.segments().size();
+            if (!fit.test(volume)
+                    || volume.isInMemory() != all.get(from).isInMemory()
+                    || segments > TagFile.STAMPS
+                    || (end > from && entries > mostEntries)) {
+                return end;
+            }
         }
-        List<List<Segment>> groups = new ArrayList<>();
-        for (int from = 0;
-                from < segments.size();
-                from += groups.get(groups.size() - 1).size()) {
-            groups.add(List.copyOf(segments.subList(from, endOfGroup(segments, from))));
-        }
-        return 2 * groups.size() <= segments.size() ? new Rebuild(List.of(volume), groups) : null;
+        return all.size();
     }
 
     /** A group is whole generations, or a single segment. An older release's stay as they are, since their times are bounds. */
@@ -110,7 +113,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
         for (int i = from; i < segments.size() && segments.get(from).key().offset() == 0; i++) {
             Segment.Header header = segments.get(i).header();
             entries += header.count();
-            if (entries > MERGED_ENTRIES || header.format() == SegmentFormat.UNDATED) {
+            if (entries > JOINED_ENTRIES || header.format() == SegmentFormat.UNDATED) {
                 break;
             }
             end = header.end() == null ? end : i + 1;
@@ -118,8 +121,13 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
         return end;
     }
 
+    private static long entries(List<Volume> volumes) {
+        return volumes.stream().mapToLong(Volume::entries).sum();
+    }
+
+    /** A table with its stamps. */
     long memoryBytes() {
-        return TagTable.bytesWhileFilling(entries(old));
+        return entries(old) * 13 / 4;
     }
 
     /** On any thread, while nothing is forgotten. */
@@ -127,46 +135,53 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
         boolean onDisk = !old.get(0).isInMemory();
         List<Segment> segments = new ArrayList<>();
         for (List<Segment> group : groups) {
-            segments.add(group.size() == 1 ? group.get(0) : merge(group, writer));
+            segments.add(group.size() == 1 ? group.get(0) : join(group, writer));
         }
         if (groups.stream().anyMatch(group -> group.size() > 1)) {
             writer.syncFolder();
         }
-        Volume built = Volume.build(segments);
+        Volume built = Volume.build(segments, writer);
         if (onDisk) {
             // A leader's screen knows nothing of it, so it must not return to memory.
-            try (built) {
-                built.store(writer);
-            }
+            built.close();
         }
         return built;
     }
 
     /** It is synced, since the files that it replaces may have been. */
-    private static Segment merge(List<Segment> group, SegmentWriter writer) throws IOException {
-        OpenSegment open = new OpenSegment();
-        open.expect(2 * group.stream().mapToLong(Segment::count).sum());
-        SegmentReader reader = new SegmentReader();
+    private static Segment join(List<Segment> group, SegmentWriter writer) throws IOException {
+        Decoded all = new Decoded();
+        EventTimes times = EventTimes.NONE;
         long keepThrough = 0;
         long afterIndex = Long.MAX_VALUE;
         for (Segment part : group) {
-            reader.read(part, batch -> open.add(batch, part.times()));
+            try (SegmentReader reader = new SegmentReader()) {
+                reader.read(part, 0, 1, 1, all::append);
+            }
+            times = times.and(part.times());
             keepThrough = Math.max(
                     keepThrough, Objects.requireNonNull(part.generationEnd()).keepThrough());
             afterIndex = Math.min(afterIndex, part.key().afterIndex());
         }
         Segment last = group.get(group.size() - 1);
         Segment.End end = Objects.requireNonNull(last.header().end());
-        Segment merged = open.seal(
+        Segment joined = Segment.of(
                 writer.folder(),
                 new Segment.Key(ThreadLocalRandom.current().nextLong(), afterIndex, 0),
+                all.size,
+                times,
                 new Segment.End(end.index(), keepThrough, end.closedAtS()));
-        try (FileOutputStream out = writer.create(merged.file())) {
-            merged.writeTo(out);
-            out.getChannel().force(true);
+        List<Chunk> chunks = new ArrayList<>();
+        try {
+            for (int from = 0; from < all.size; from += Chunk.ENTRIES) {
+                int until = Math.min(all.size, from + Chunk.ENTRIES);
+                chunks.add(new Chunk(OffHeap.unset(Chunk.BYTES), from, all, from, until));
+            }
+            writer.writeNow(joined, chunks, true).close();
+        } finally {
+            chunks.forEach(chunk -> chunk.memory().free());
         }
-        merged.markSynced();
-        merged.number(last.serial());
-        return merged;
+        joined.number(last.serial());
+        return joined;
     }
 }

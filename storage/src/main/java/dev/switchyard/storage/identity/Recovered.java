@@ -121,8 +121,7 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
 
     private static boolean isIntact(Generation generation) {
         try {
-            SegmentReader reader = new SegmentReader();
-            generation.parts.forEach(part -> part.verify(reader));
+            generation.parts.forEach(Segment::verify);
             return true;
         } catch (DamagedFileException e) {
             LOG.debug("Passing over a generation: {}", e.getMessage());

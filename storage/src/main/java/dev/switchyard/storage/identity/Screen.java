@@ -8,24 +8,28 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * A leader's Bloom filter of every identity in memory. It clears nearly all new events with one cache line, where the
- * volumes would take a line each. It can neither grow nor forget, so it is built again from the files when it is worn.
+ * A leader's Bloom filter of every identity in memory. It clears nearly all new events with one cache miss, where each
+ * volume would take two. It can neither grow nor forget, so it is built again from the files when it is worn.
+ *
+ * <pre>
+ * line  words of the filter:7x8  heads of {@link Chains}:2x4
+ * </pre>
  */
 final class Screen implements AutoCloseable {
-    /** It then lets under 1% of new events through. */
-    private static final int BITS_EACH_WHEN_NEW = 12;
-    /** And 4% by now. */
-    private static final int BITS_EACH_WHEN_WORN = 7;
+    /** How many lines are loaded together. */
+    static final int BATCH = 128;
+
+    /** It then lets about 1% of new events through. */
+    private static final int BITS_EACH_WHEN_NEW = 13;
 
     private static final long LEAST_LINES = 512;
-    /** A build takes one range of fingerprints at a time from every segment, so that it writes within the cache. */
-    private static final long SLICE_BYTES = 512 << 10;
-
-    private static final int MOST_SLICES = 1024;
-    private static final int BATCH = 256;
+    private static final long SLICE_BYTES = 128 << 10;
+    private static final int HEADS_AT = 7 * Long.BYTES;
 
     private final long lines;
     private final OffHeap memory;
+    private final long start;
+    private final long[] addresses = new long[BATCH];
     private long entries;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that warm the cache.
@@ -34,6 +38,7 @@ final class Screen implements AutoCloseable {
     Screen(long expected) {
         lines = bytesFor(expected) / LINE_BYTES;
         memory = OffHeap.zeroed(lines * LINE_BYTES);
+        start = memory.start();
     }
 
     static long bytesFor(long entries) {
@@ -42,22 +47,20 @@ final class Screen implements AutoCloseable {
 
     /** Reads, checks and adds the segments, on any thread. It is closed if that fails, and incomplete if it is cancelled. */
     Screen with(List<Segment> segments, BooleanSupplier cancelled) {
-        int slices = (int) Math.min(MOST_SLICES, Long.highestOneBit(1 + memoryBytes() / SLICE_BYTES));
-        SegmentReader reader = new SegmentReader();
-        try {
+        int slices = SegmentReader.slices(segments, memoryBytes() / SLICE_BYTES);
+        long counted = entries + Segment.entries(segments);
+        try (SegmentReader reader = new SegmentReader()) {
             for (int slice = 0; slice < slices && !cancelled.getAsBoolean(); slice++) {
+                OffHeap.prefetch(start + lines * slice / slices * LINE_BYTES, memoryBytes() / slices);
                 for (Segment segment : segments) {
-                    // A segment with few blocks is read in fewer, wider slices.
-                    int each = Math.max(1, slices / segment.header().blocks());
-                    if (slice % each == 0) {
-                        reader.read(segment, slice / each, slices / each, this::addAll);
-                    }
+                    reader.read(segment, slice, slice + 1, slices, batch -> addAll(batch, 0, batch.size));
                 }
             }
         } catch (RuntimeException e) {
             close();
             throw e;
         }
+        entries = counted;
         return this;
     }
 
@@ -65,81 +68,109 @@ final class Screen implements AutoCloseable {
         return memory.bytes();
     }
 
-    /** Whether it lets too many through, or is far larger than that many identities need. */
-    boolean isWorn(long entriesInMemory) {
-        return entries * BITS_EACH_WHEN_WORN > memory.bytes() * Byte.SIZE
-                || memory.bytes() > 2 * bytesFor(entriesInMemory);
+    /** With 9 it lets 3% of new events through, and with 7, 7%. */
+    boolean hasFewerBitsEach(int bits) {
+        return entries * bits > memory.bytes() * Byte.SIZE;
     }
 
-    void addAll(Decoded identities) {
+    void prefetch(long[] highs, int from, int until) {
+        int sum = 0;
+        for (int i = from; i < until; i++) {
+            sum += UNSAFE.getByte(line(highs[i]));
+        }
+        touched = sum;
+    }
+
+    void addAll(Decoded identities, int from, int until) {
         long[] highs = identities.highs;
         int[] lows = identities.lows;
-        for (int i = 0, count = identities.size; i < count; i++) {
-            long line = line(highs[i]);
-            long first = firstWord(line, highs[i]);
-            long second = secondWord(line, highs[i]);
-            long firstBits = UNSAFE.getLong(first) | threeBits(lows[i]);
-            long secondBits = UNSAFE.getLong(second) | threeBits((int) highs[i]);
+        long origin = start;
+        long count = lines;
+        for (int i = from; i < until; i++) {
+            long high = highs[i];
+            int low = lows[i];
+            long line = origin + (((high >>> Integer.SIZE) * count) >>> Integer.SIZE) * LINE_BYTES;
+            long first = firstWord(line, high);
+            long second = secondWord(line, high);
+            long firstBits = UNSAFE.getLong(first) | firstBits(low);
+            long secondBits = UNSAFE.getLong(second) | secondBits(high, low);
             UNSAFE.putLong(first, firstBits);
             UNSAFE.putLong(second, secondBits);
         }
-        entries += identities.size;
+        entries += until - from;
     }
 
     /**
-     * Lists the places of the identities that may have been added, and returns how many they are.
+     * Lists the places of the identities in a batch that may have been added, and returns how long the list then is.
      *
      * @param adds whether it adds each in turn, which costs nothing while its line is at hand
      */
-    int suspects(Fingerprints identities, int[] places, boolean adds) {
-        long mask = adds ? -1 : 0;
-        int count = 0;
-        for (int from = 0; from < identities.size(); from += BATCH) {
-            int until = Math.min(identities.size(), from + BATCH);
-            int sum = 0;
-            for (int i = from; i < until; i++) {
-                sum += UNSAFE.getByte(line(identities.high(i)));
-            }
-            touched = sum;
-            for (int i = from; i < until; i++) {
-                places[count] = i;
-                count += 1 - lacked(identities.high(i), (int) identities.low(i), mask);
-            }
-        }
-        entries += adds ? identities.size() - count : 0;
+    int suspects(Fingerprints identities, int from, int until, boolean adds, int[] places, int listed) {
+        load(identities, from, until - from);
+        int count = test(identities, from, until - from, adds ? -1 : 0, places, listed);
+        entries += adds ? until - from - (count - listed) : 0;
         return count;
     }
 
-    /** 1 if it lacked any of the identity's bits, and otherwise 0. It sets those that the mask allows. */
-    private int lacked(long high, int low, long mask) {
-        long line = line(high);
-        long first = firstWord(line, high);
-        long second = secondWord(line, high);
-        long firstBits = UNSAFE.getLong(first);
-        long secondBits = UNSAFE.getLong(second);
-        long firstLacking = threeBits(low) & ~firstBits;
-        long secondLacking = threeBits((int) high) & ~secondBits;
-        UNSAFE.putLong(first, firstBits | (firstLacking & mask));
-        UNSAFE.putLong(second, secondBits | (secondLacking & mask));
-        long lacking = firstLacking | secondLacking;
-        return (int) ((lacking | -lacking) >>> -1);
+    /** The fewer instructions there are between its loads, the more of them the processor overlaps. */
+    private void load(Fingerprints identities, int from, int length) {
+        long[] wanted = addresses;
+        for (int i = 0; i < length; i++) {
+            wanted[i] = line(identities.high(from + i));
+        }
+        int sum = 0;
+        for (int i = 0; i < length; i++) {
+            sum += UNSAFE.getByte(wanted[i]);
+        }
+        touched = sum;
+    }
+
+    /** It sets the bits that the mask allows. */
+    private int test(Fingerprints identities, int from, int length, long mask, int[] places, int listed) {
+        long[] loaded = addresses;
+        int count = listed;
+        for (int i = 0; i < length; i++) {
+            long high = identities.high(from + i);
+            int low = (int) identities.low(from + i);
+            long first = firstWord(loaded[i], high);
+            long second = secondWord(loaded[i], high);
+            long firstHeld = UNSAFE.getLong(first);
+            long secondHeld = UNSAFE.getLong(second);
+            long firstLacking = firstBits(low) & ~firstHeld;
+            long secondLacking = secondBits(high, low) & ~secondHeld;
+            UNSAFE.putLong(first, firstHeld | (firstLacking & mask));
+            UNSAFE.putLong(second, secondHeld | (secondLacking & mask));
+            if ((firstLacking | secondLacking) == 0) {
+                places[count++] = from + i;
+            }
+        }
+        return count;
+    }
+
+    long headAddress(long high) {
+        return line(high) + HEADS_AT + (high >>> 29 & Integer.BYTES);
     }
 
     private long line(long high) {
-        return memory.start() + (((high >>> Integer.SIZE) * lines) >>> Integer.SIZE) * LINE_BYTES;
+        return start + (((high >>> Integer.SIZE) * lines) >>> Integer.SIZE) * LINE_BYTES;
     }
 
+    /** One of the first four. No bit of a tag is used here, so that tables and screens err independently. */
     private static long firstWord(long line, long high) {
-        return line + (high >>> 18 & 3) * Long.BYTES;
+        return line + (high >>> 22 & 3) * Long.BYTES;
     }
 
     private static long secondWord(long line, long high) {
-        return line + LINE_BYTES / 2 + (high >>> 20 & 3) * Long.BYTES;
+        return line + (4 + (((high >>> 24 & 127) * 3) >>> 7)) * Long.BYTES;
     }
 
     /** A shift takes only the low 6 bits of its distance. */
-    private static long threeBits(int bits) {
-        return 1L << bits | 1L << (bits >>> 6) | 1L << (bits >>> 12);
+    private static long firstBits(int low) {
+        return 1L << low | 1L << (low >>> 6) | 1L << (low >>> 12);
+    }
+
+    private static long secondBits(long high, int low) {
+        return 1L << (low >>> 18) | 1L << (low >>> 24) | 1L << (high >>> 16);
     }
 
     @Override

@@ -1,22 +1,16 @@
 package dev.switchyard.storage.identity;
 
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Fingerprints that never change: a generation, part of a large one, or several small ones. It is read from memory
- * until it is on disk. Any thread may read it.
- */
+/** A file of fingerprints that never change: a generation, part of a large one, or several small ones. Any thread may read it. */
 final class Segment implements Haystack {
     static final String FILE_PREFIX = "ids-";
-
-    private static final int CHUNK_BYTES = 256 << 10;
 
     /** What {@code closeGeneration} was given. An older release stored no {@code closedAtS}. */
     record End(long index, long keepThrough, long closedAtS) {}
@@ -39,7 +33,7 @@ final class Segment implements Haystack {
 
     private final Path file;
     private final Header header;
-    private volatile byte @Nullable [] image;
+    private volatile boolean written = true;
     private volatile int @Nullable [] directory;
     private volatile boolean retired;
     private volatile boolean checked;
@@ -50,13 +44,23 @@ final class Segment implements Haystack {
     private @Nullable End generationEnd;
     private long serial;
 
-    Segment(Path file, Header header, int @Nullable [] directory, byte @Nullable [] image) {
+    Segment(Path file, Header header) {
         this.file = file;
         this.header = header;
-        this.directory = directory;
-        this.image = image;
         times = header.times();
         generationEnd = header.end();
+    }
+
+    /** One that is not yet on disk. */
+    static Segment of(Path folder, Key key, int count, EventTimes times, @Nullable End end) {
+        Header header = new Header(SegmentFormat.CURRENT, key, count, SegmentSort.blocksFor(count), times, end);
+        Segment segment = new Segment(folder.resolve(SegmentFormat.CURRENT.fileName(key)), header);
+        segment.written = false;
+        return segment;
+    }
+
+    static long entries(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::count).sum();
     }
 
     Path file() {
@@ -123,38 +127,17 @@ final class Segment implements Haystack {
 
     /** A look-up then takes two reads instead of one. */
     void dropDirectory() {
-        directory = isWritten() ? null : directory;
+        directory = null;
     }
 
     /** The same file under another folder. */
     Segment linkInto(Path folder) throws IOException {
-        return new Segment(Files.createLink(folder.resolve(file.getFileName()), file), header, null, null);
+        return new Segment(Files.createLink(folder.resolve(file.getFileName()), file), header);
     }
 
-    /** No fsync: the log can rebuild a torn file. Files are synced later, for a bookmark or a snapshot. */
-    void write() throws IOException {
-        if (image != null && !retired) {
-            try (OutputStream out = new FileOutputStream(file.toFile())) {
-                writeTo(out);
-            }
-        }
-    }
-
-    void writeTo(OutputStream out) throws IOException {
-        byte[] unwritten = Objects.requireNonNull(image);
-        for (int at = 0; at < unwritten.length; at += CHUNK_BYTES) {
-            out.write(unwritten, at, Math.min(CHUNK_BYTES, unwritten.length - at));
-        }
-        image = null;
-    }
-
-    /** The file's bytes, until they are written. */
-    byte @Nullable [] image() {
-        return image;
-    }
-
-    boolean isWritten() {
-        return image == null;
+    void written(int[] entriesBefore) {
+        directory = entriesBefore;
+        written = true;
     }
 
     boolean isSynced() {
@@ -187,10 +170,6 @@ final class Segment implements Haystack {
             int[] before = directory(block, block + 1, files);
             int entries = before[1] - before[0];
             int position = format.position(header, block, before[0]);
-            byte[] unwritten = image;
-            if (unwritten != null) {
-                return format.contains(unwritten, position, entries, high, low);
-            }
             int length = format.blockBytes(header, entries);
             byte[] bytes = files.read(file, position, length);
             Checksums.check(bytes, 0, length, block);
@@ -201,12 +180,11 @@ final class Segment implements Haystack {
     }
 
     /** Reads the whole file back, unless that has been done, and throws if it is damaged. */
-    void verify(SegmentReader reader) {
-        if (!checked && !retired) {
-            boolean fromDisk = isWritten();
-            try {
+    void verify() {
+        if (written && !checked && !retired) {
+            try (SegmentReader reader = new SegmentReader()) {
                 reader.check(this);
-                checked = fromDisk;
+                checked = true;
             } catch (DamagedFileException e) {
                 if (!retired) {
                     throw e;

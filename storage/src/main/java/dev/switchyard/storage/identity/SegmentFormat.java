@@ -25,14 +25,15 @@ enum SegmentFormat {
     UNDATED(1, 48, Checksums.BYTES, 12),
     CURRENT(2, 80, 0, 11);
 
-    /** With fewer, a block would not tell a fingerprint's top byte. */
+    /** Blocks come in multiples of this, so that each tells a fingerprint's top byte. */
     static final int MIN_BLOCKS = 256;
 
     static final int ENTRY_BYTES = 11;
+    /** An entry is the low word, and here the {@link #upper} one. The two share a byte. */
+    static final int UPPER_AT = 3;
 
     private static final int MAX_BLOCKS = 1 << 16;
     private static final int UNDATED_BLOCK_ENTRIES = 64;
-    private static final long TOP_BYTE = -1L << -Byte.SIZE;
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -52,18 +53,12 @@ enum SegmentFormat {
         return (int) (((high >>> Integer.SIZE) * blocks) >>> Integer.SIZE);
     }
 
-    /** The two writes share a byte. */
-    static void put(byte[] bytes, int at, long high, int low) {
-        INT.set(bytes, at, low);
-        LONG.set(bytes, at + 3, upper(high, low));
-    }
-
-    private static long upper(long high, int low) {
+    static long upper(long high, int low) {
         return high << Byte.SIZE | low >>> -Byte.SIZE;
     }
 
     boolean contains(byte[] bytes, int from, int entries, long high, int low) {
-        int wideAt = this == CURRENT ? 3 : 0;
+        int wideAt = this == CURRENT ? UPPER_AT : 0;
         int lowAt = this == CURRENT ? 0 : Long.BYTES;
         long wide = this == CURRENT ? upper(high, low) : high;
         for (int at = from, end = from + entries * entryBytes; at < end; at += entryBytes) {
@@ -80,9 +75,9 @@ enum SegmentFormat {
         long[] highs = into.highs;
         int[] lows = into.lows;
         if (this == CURRENT) {
-            long top = (long) block << -Integer.numberOfTrailingZeros(blocks) & TOP_BYTE;
+            long top = (long) (block / (blocks / MIN_BLOCKS)) << -Byte.SIZE;
             for (int i = 0; i < entries; i++) {
-                highs[first + i] = top | (long) LONG.get(bytes, from + i * ENTRY_BYTES + 3) >>> Byte.SIZE;
+                highs[first + i] = top | (long) LONG.get(bytes, from + i * ENTRY_BYTES + UPPER_AT) >>> Byte.SIZE;
                 lows[first + i] = (int) INT.get(bytes, from + i * ENTRY_BYTES);
             }
         } else {
@@ -120,20 +115,21 @@ enum SegmentFormat {
         return this == CURRENT ? name + "-" + Long.toHexString(key.run()) : name;
     }
 
-    /** Completes an image whose blocks hold their entries. */
-    static Segment finish(Path folder, Segment.Header header, int[] entriesBefore, byte[] image) {
+    /** The header and the directory. */
+    static byte[] preamble(Segment.Header header, int[] entriesBefore) {
         Segment.End end = Objects.requireNonNullElse(header.end(), new Segment.End(-1, 0, 0));
         Segment.Key key = header.key();
-        ByteBuffer out = ByteBuffer.wrap(image).order(ByteOrder.LITTLE_ENDIAN);
+        byte[] bytes = new byte[CURRENT.position(header, 0, 0)];
+        ByteBuffer out = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         out.putInt(CURRENT.number).putInt(header.count());
         out.putLong(key.run()).putLong(key.afterIndex()).putLong(key.offset());
         out.putLong(end.index()).putLong(end.keepThrough()).putLong(end.closedAtS());
         out.putLong(header.times().earliestS())
                 .putLong(header.times().latestS())
                 .putInt(header.blocks());
-        Checksums.seal(image, 0, CURRENT.headerBytes, Checksums.UNNUMBERED);
+        Checksums.seal(bytes, 0, CURRENT.headerBytes, Checksums.UNNUMBERED);
         out.position(CURRENT.headerBytes).asIntBuffer().put(entriesBefore);
-        return new Segment(folder.resolve(CURRENT.fileName(key)), header, entriesBefore, image);
+        return bytes;
     }
 
     /** Reads and checks the header. */
@@ -145,7 +141,7 @@ enum SegmentFormat {
                     || !file.endsWith(format.fileName(header.key()))) {
                 throw new IOException("its length or name does not match its header");
             }
-            return new Segment(file, header, null, null);
+            return new Segment(file, header);
         } catch (IOException e) {
             throw new DamagedFileException(file, e);
         }

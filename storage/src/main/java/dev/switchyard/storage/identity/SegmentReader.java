@@ -1,26 +1,33 @@
 package dev.switchyard.storage.identity;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads segments from end to end, or a slice of each, and checks what it reads. It reuses its buffers. */
-final class SegmentReader {
-    private static final int CHUNK_BYTES = 128 << 10;
-    private static final int BATCH = 1024;
+final class SegmentReader implements AutoCloseable {
+    private static final int READ_BYTES = 64 << 10;
+    private static final int BATCH = 512;
+    private static final int LEAST_PIECE_ENTRIES = 2048;
 
     private final OpenFiles files = new OpenFiles();
     private final Decoded batch = new Decoded();
 
-    /** Gives its fingerprints in the order of their blocks. The list is reused. */
-    void read(Segment segment, Consumer<Decoded> taker) {
-        read(segment, 0, 1, taker);
+    /**
+     * What is built from many segments takes one slice of the fingerprints at a time from each, so that it writes within
+     * the cache. This says how many slices they can bear, before the reads get too short.
+     */
+    static int slices(List<Segment> segments, long wanted) {
+        long mean = Segment.entries(segments) / Math.max(1, segments.size());
+        return 1 + (int) Math.min(wanted, mean / LEAST_PIECE_ENTRIES);
     }
 
-    /** Gives those of one in so many equal ranges, which are a power of two and no more than its blocks. */
-    void read(Segment segment, int slice, int slices, Consumer<Decoded> taker) {
-        int each = segment.header().blocks() / slices;
-        visit(segment, slice * each, (slice + 1) * each, taker);
+    /** Gives the blocks that reach into some of so many equal ranges of fingerprints. The list is reused. */
+    void read(Segment segment, long from, long until, long ranges, Consumer<Decoded> taker) {
+        int blocks = segment.header().blocks();
+        visit(segment, (int) (blocks * from / ranges), (int) ((blocks * until + ranges - 1) / ranges), taker);
+        taker.accept(batch);
     }
 
     void check(Segment segment) {
@@ -32,15 +39,10 @@ final class SegmentReader {
         try {
             int[] before = segment.directory(first, end, files);
             for (int block = first; block < end; ) {
-                block = visitChunk(segment, before, first, block, taker);
+                block = visitSome(segment, before, first, block, taker);
             }
         } catch (IOException e) {
             throw new DamagedFileException(segment.file(), e);
-        } finally {
-            files.close();
-        }
-        if (taker != null) {
-            taker.accept(batch);
         }
     }
 
@@ -49,25 +51,20 @@ final class SegmentReader {
      *
      * @param before the directory from block {@code first} on
      */
-    private int visitChunk(Segment segment, int[] before, int first, int from, @Nullable Consumer<Decoded> taker)
+    private int visitSome(Segment segment, int[] before, int first, int from, @Nullable Consumer<Decoded> taker)
             throws IOException {
         Segment.Header header = segment.header();
         SegmentFormat format = header.format();
         int length = 0;
         int until = from;
-        for (; until - first + 1 < before.length && length < CHUNK_BYTES; until++) {
+        for (; until - first + 1 < before.length && length < READ_BYTES; until++) {
             length += format.blockBytes(header, before[until - first + 1] - before[until - first]);
         }
-        int position = format.position(header, from, before[from - first]);
-        byte[] image = segment.image();
-        byte[] bytes = image != null ? image : files.read(segment.file(), position, length);
-        int at = image != null ? position : 0;
-        for (int block = from; block < until; block++) {
+        byte[] bytes = files.read(segment.file(), format.position(header, from, before[from - first]), length);
+        for (int block = from, at = 0; block < until; block++) {
             int entries = before[block - first + 1] - before[block - first];
             int next = at + format.blockBytes(header, entries);
-            if (image == null) {
-                Checksums.check(bytes, at, next, block);
-            }
+            Checksums.check(bytes, at, next, block);
             if (taker != null) {
                 format.decode(bytes, at, entries, block, header.blocks(), batch);
                 if (batch.size >= BATCH) {
@@ -78,5 +75,10 @@ final class SegmentReader {
             at = next;
         }
         return until;
+    }
+
+    @Override
+    public void close() {
+        files.close();
     }
 }

@@ -16,21 +16,24 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Writes and deletes a store's files in the background. What cannot be written stays in memory, up to a limit. */
 final class SegmentWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-    private static final long MAX_UNWRITTEN_ENTRIES = 6_000_000;
+    private static final long MAX_UNWRITTEN_ENTRIES = 12_000_000;
 
     /** One item, so that no file can go before the folder says why: a restart would take the gap for damage. */
     private record Expired(List<Path> files, Extent note) {}
 
+    private record Unwritten(Segment segment, List<Chunk> chunks, Consumer<TagTable> taker) {}
+
     private final Path folder;
     private final Executor background;
     private final Executor syncer;
-    private final Queue<Segment> toWrite = new ConcurrentLinkedQueue<>();
+    private final Queue<Unwritten> toWrite = new ConcurrentLinkedQueue<>();
     private final Queue<Expired> toDelete = new ConcurrentLinkedQueue<>();
     private final AtomicLong unwrittenEntries = new AtomicLong();
     private final AtomicBoolean scheduled = new AtomicBoolean();
@@ -49,9 +52,13 @@ final class SegmentWriter implements AutoCloseable {
         this.syncer = syncer;
     }
 
-    /** Past the limit it waits for the disk, and throws if the disk refuses. */
-    void write(Segment segment) {
-        toWrite.add(segment);
+    /**
+     * Past the limit it waits for the disk, and throws if the disk refuses.
+     *
+     * @param taker is given the segment's table, on any thread, once the chunks are no longer read
+     */
+    void write(Segment segment, List<Chunk> chunks, Consumer<TagTable> taker) {
+        toWrite.add(new Unwritten(segment, chunks, taker));
         if (unwrittenEntries.addAndGet(segment.count()) <= MAX_UNWRITTEN_ENTRIES) {
             schedule();
             return;
@@ -84,11 +91,27 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     /** For a file that the caller writes. Once it is closed, the folder may belong to another store, or be going. */
-    synchronized FileOutputStream create(Path file) throws IOException {
+    synchronized FileChannel create(Path file) throws IOException {
         if (closed) {
             throw new IOException("the identity store is closed");
         }
-        return new FileOutputStream(file.toFile());
+        return new FileOutputStream(file.toFile()).getChannel();
+    }
+
+    /** On the caller's thread. The caller must close the table. */
+    TagTable writeNow(Segment segment, List<Chunk> chunks, boolean synced) throws IOException {
+        SegmentSort sort = new SegmentSort(segment, chunks);
+        try (FileChannel out = create(segment.file())) {
+            sort.writeTo(out);
+            if (synced) {
+                out.force(true);
+                segment.markSynced();
+            }
+        } catch (IOException | RuntimeException e) {
+            sort.table().close();
+            throw e;
+        }
+        return sort.table();
     }
 
     void syncFolder() throws IOException {
@@ -119,10 +142,6 @@ final class SegmentWriter implements AutoCloseable {
         } catch (NoSuchFileException forgotten) {
             // No start will ask for it.
         }
-    }
-
-    long unwrittenBytes() {
-        return unwrittenEntries.get() * SegmentFormat.ENTRY_BYTES;
     }
 
     private void schedule() {
@@ -158,9 +177,10 @@ final class SegmentWriter implements AutoCloseable {
             deleting = true;
             syncer.execute(this::deleteNoted);
         }
-        for (Segment segment = toWrite.peek(); segment != null; segment = toWrite.peek()) {
-            segment.write();
-            unwrittenEntries.addAndGet(-toWrite.remove().count());
+        for (Unwritten next = toWrite.peek(); next != null; next = toWrite.peek()) {
+            // No fsync: the log can rebuild a torn file. Files are synced later, for a bookmark or a snapshot.
+            next.taker.accept(writeNow(next.segment, next.chunks, false));
+            unwrittenEntries.addAndGet(-toWrite.remove().segment.count());
         }
     }
 

@@ -15,17 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Pairs the segments that a start has found with the stored tables that cover them. */
 final class StoredVolumes {
-    /** Segments without a table are cut into runs of about this many identities, which bounds a build's memory. */
-    private static final long LEAST_BUILT_ENTRIES = 1 << 24;
-
-    private static final int BUILT_VOLUMES = 4;
-
     /** A table that has a segment under that stamp. */
     private record Place(TagFile file, int stamp) {}
 
     private StoredVolumes() {}
 
-    /** Leaves the folder with exactly the tag files of the result. Volumes without one have yet to be built. */
+    /** Leaves the folder with exactly the tag files of the result. A segment that none covers is a volume by itself. */
     static List<Volume> match(List<Segment> segments, List<TagFile> files, Path folder) throws IOException {
         Map<Segment.Key, List<Place>> places = new HashMap<>();
         for (TagFile file : files) {
@@ -34,8 +29,6 @@ final class StoredVolumes {
                         .add(new Place(file, stamp));
             }
         }
-        long all = segments.stream().mapToLong(Segment::count).sum();
-        long builtEntries = Math.max(LEAST_BUILT_ENTRIES, all / BUILT_VOLUMES);
         Set<Path> used = new HashSet<>();
         List<Volume> volumes = new ArrayList<>();
         for (int from = 0; from < segments.size(); ) {
@@ -47,7 +40,8 @@ final class StoredVolumes {
                     best = place;
                 }
             }
-            Volume volume = best == null ? unbuilt(rest, places.keySet(), builtEntries) : stored(best, rest, folder);
+            Volume volume =
+                    best == null ? Volume.found(new ArrayList<>(rest.subList(0, 1)), null) : stored(best, rest, folder);
             if (best != null) {
                 used.add(best.file.path().getFileName());
             }
@@ -85,21 +79,6 @@ final class StoredVolumes {
         for (int i = covered(place, segments) - 1; i >= 0; i--) {
             byStamp.set(place.stamp + i, segments.get(i));
         }
-        return Volume.found(byStamp, new TagFile(own, file.lines(), file.segments()));
-    }
-
-    private static Volume unbuilt(List<Segment> segments, Set<Segment.Key> covered, long mostEntries) {
-        List<@Nullable Segment> run = new ArrayList<>();
-        long entries = 0;
-        for (Segment segment : segments) {
-            if (run.size() == TagTable.STAMPS
-                    || entries >= mostEntries
-                    || (!run.isEmpty() && covered.contains(segment.key()))) {
-                break;
-            }
-            run.add(segment);
-            entries += segment.count();
-        }
-        return Volume.found(run, null);
+        return Volume.found(byStamp, file.at(own));
     }
 }

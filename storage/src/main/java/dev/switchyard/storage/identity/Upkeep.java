@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads, stores and rebuilds a store's full volumes, and builds its screens, on other threads, one job at a time.
+ * Loads and rebuilds a store's volumes, and builds its screens, on other threads, one job at a time.
  * Nothing may be forgotten or leave memory while it is busy.
  */
 final class Upkeep {
@@ -76,12 +76,6 @@ final class Upkeep {
         }
         running = null;
         job.results.forEach(result -> result.adopt.run());
-        for (Volume volume : volumes.inMemory()) {
-            if (volume.file() != null) {
-                Objects.requireNonNull(volume.table()).dropStamps();
-            }
-        }
-        volumes.changed();
         Throwable failure = job.done.handle((done, thrown) -> thrown).join();
         if (failure instanceof RuntimeException unexpected) {
             throw unexpected;
@@ -98,13 +92,18 @@ final class Upkeep {
         if (running != null) {
             return;
         }
-        if (due) {
-            due = false;
-            startOnVolumes(Rebuild.next(volumes, served, logs));
-        }
-        Screening.Plan plan = running == null ? screening.advance(() -> closed) : null;
+        Screening.Plan plan = screening.advance(() -> closed);
         if (plan != null) {
             start(results -> results.add(screen(plan)), plan.memoryBytes(), background);
+        } else if (due) {
+            due = false;
+            Rebuild rebuild = Rebuild.next(volumes, served, logs);
+            if (rebuild != null) {
+                start(
+                        results -> results.add(replacing(rebuild.old(), List.of(rebuild.run(writer)))),
+                        rebuild.memoryBytes(),
+                        background);
+            }
         }
     }
 
@@ -113,25 +112,8 @@ final class Upkeep {
         return new Result(() -> screening.done(plan, built), built::close);
     }
 
-    private Result replacing(List<Volume> old, Volume rebuilt) {
-        return new Result(() -> retire.accept(volumes.replace(old, rebuilt)), rebuilt::close);
-    }
-
-    private void startOnVolumes(@Nullable Rebuild rebuild) {
-        // A volume is stored first, which frees its stamps, unless it is about to be replaced.
-        Volume unstored = volumes.full().stream()
-                .filter(volume -> volume.file() == null
-                        && (rebuild == null || !rebuild.old().contains(volume)))
-                .findFirst()
-                .orElse(null);
-        if (unstored != null) {
-            start(results -> unstored.store(writer), 0, background);
-        } else if (rebuild != null) {
-            start(
-                    results -> results.add(replacing(rebuild.old(), rebuild.run(writer))),
-                    rebuild.memoryBytes(),
-                    background);
-        }
+    private Result replacing(List<Volume> old, List<Volume> rebuilt) {
+        return new Result(() -> retire.accept(volumes.replace(old, rebuilt)), () -> rebuilt.forEach(Volume::close));
     }
 
     /**
@@ -140,31 +122,22 @@ final class Upkeep {
      * @param onDiskThrough the log index up to which they stay on disk
      */
     void startLoad(List<Volume> found, long onDiskThrough, Executor executor) {
-        start(
-                results -> {
-                    for (int i = 0; i < found.size() && !closed; i++) {
-                        Volume volume = found.get(i);
-                        Segment.End end = Objects.requireNonNull(volume.last().generationEnd());
-                        if (end.index() > onDiskThrough) {
-                            results.add(replacing(List.of(volume), volume.loaded()));
-                        } else if (volume.file() == null) {
-                            results.add(replacing(List.of(volume), storedIfPossible(volume)));
-                        }
-                    }
-                },
-                0,
-                executor);
+        start(results -> results.add(load(found, onDiskThrough)), 0, executor);
     }
 
-    private Volume storedIfPossible(Volume unbuilt) {
-        Volume built = Volume.build(unbuilt.segments());
+    private Result load(List<Volume> found, long onDiskThrough) {
+        List<Volume> old = found.stream()
+                .dropWhile(volume ->
+                        Objects.requireNonNull(volume.last().generationEnd()).index() <= onDiskThrough)
+                .toList();
+        List<Volume> loaded = new ArrayList<>();
         try {
-            built.store(writer);
-            built.close();
-        } catch (IOException e) {
-            LOG.debug("An index of identities stays in memory for now", e);
+            old.stream().takeWhile(volume -> !closed).forEach(volume -> volume.load(loaded::add));
+        } catch (RuntimeException e) {
+            loaded.forEach(Volume::close);
+            throw e;
         }
-        return built;
+        return old.isEmpty() ? new Result(() -> {}, () -> {}) : replacing(old, loaded);
     }
 
     private void start(Job job, long memoryBytes, Executor executor) {

@@ -1,29 +1,36 @@
 package dev.switchyard.storage.identity;
 
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A run of segments with one table of tags. The newest volume is filled as identities arrive. A full one never changes,
- * and is stored. While its table is in memory it is searched for every event, and after that only for events of its
- * times.
+ * A run of segments with one table of tags, which is built at once and never changes. While the table is in memory it is
+ * searched for every event, and after that the volume is searched on disk, only for events of its times.
  */
 final class Volume implements Haystack, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Volume.class);
+
     /** A stored table may name segments that this replica no longer has. */
     private final List<@Nullable Segment> byStamp;
 
     private final List<Segment> segments = new ArrayList<>();
+    /** Its segment is in the {@link Tail} until it is written, which also builds its table. */
+    private boolean fresh;
+
+    private volatile @Nullable TagTable built;
     private @Nullable TagTable table;
-    private volatile @Nullable TagFile file;
+    /** Null if it has a single segment, which is its own index on disk. */
+    private final @Nullable TagFile file;
+
     private EventTimes times = EventTimes.NONE;
     private long entries;
+    private long afterIndex;
 
     private Volume(List<@Nullable Segment> byStamp, @Nullable TagTable table, @Nullable TagFile file) {
         this.byStamp = byStamp;
@@ -33,28 +40,43 @@ final class Volume implements Haystack, AutoCloseable {
         recount();
     }
 
-    static Volume empty(TagTable table) {
-        return new Volume(new ArrayList<>(), table, null);
+    static Volume fresh(Segment segment, List<Chunk> chunks, SegmentWriter writer) {
+        Volume volume = new Volume(new ArrayList<>(List.of(segment)), null, null);
+        volume.fresh = true;
+        writer.write(segment, chunks, table -> volume.built = table);
+        return volume;
     }
 
-    /** It cannot be searched until it is {@link #loaded}, unless it has a file and stays on disk. */
+    /** It cannot be searched until it is {@link #load}ed, unless it stays on disk. */
     static Volume found(List<@Nullable Segment> byStamp, @Nullable TagFile file) {
         return new Volume(byStamp, null, file);
     }
 
-    /** Reads and checks the segments, on any thread. */
-    static Volume build(List<Segment> segments) {
-        TagTable table =
-                TagTable.withRoomFor(segments.stream().mapToLong(Segment::count).sum());
-        try {
-            Volume volume = empty(table);
-            SegmentReader reader = new SegmentReader();
-            segments.forEach(segment -> volume.add(segment, reader));
-            return volume;
-        } catch (RuntimeException e) {
-            table.close();
-            throw e;
+    private static Volume of(Segment segment) {
+        return new Volume(new ArrayList<>(List.of(segment)), TableSort.of(List.of(segment), null), null);
+    }
+
+    /** Reads and checks the segments, and stores their table, on any thread. */
+    static Volume build(List<Segment> segments, SegmentWriter writer) throws IOException {
+        if (segments.size() == 1) {
+            return of(segments.get(0));
         }
+        OffHeap stamps = OffHeap.unset(Segment.entries(segments));
+        try {
+            TagTable table = TableSort.of(segments, stamps);
+            try {
+                return new Volume(new ArrayList<>(segments), table, TagFile.write(table, stamps, segments, writer));
+            } catch (IOException e) {
+                table.close();
+                throw e;
+            }
+        } finally {
+            stamps.free();
+        }
+    }
+
+    static List<Segment> segmentsOf(List<Volume> volumes) {
+        return volumes.stream().flatMap(volume -> volume.segments.stream()).toList();
     }
 
     /** Those that are remembered, oldest first. */
@@ -64,6 +86,11 @@ final class Volume implements Haystack, AutoCloseable {
 
     long entries() {
         return entries;
+    }
+
+    /** All its identities came after this log index. */
+    long afterIndex() {
+        return afterIndex;
     }
 
     EventTimes times() {
@@ -81,36 +108,25 @@ final class Volume implements Haystack, AutoCloseable {
     }
 
     boolean isInMemory() {
-        return table != null;
+        return table != null || fresh;
     }
 
-    long capacity() {
-        return TagTable.capacity(Objects.requireNonNull(table).lines());
+    boolean isFresh() {
+        return fresh;
     }
 
-    /** That of the segment which is added next. */
-    int nextStamp() {
-        return byStamp.size();
-    }
-
-    /** Null if it is forgotten. */
-    @Nullable
-    Segment stamped(int stamp) {
-        return byStamp.get(stamp);
+    /** Takes a fresh one's table into use, and returns whether it was ready. */
+    boolean takeTable() {
+        if (!fresh || built == null) {
+            return false;
+        }
+        table = built;
+        fresh = false;
+        return true;
     }
 
     Segment last() {
         return segments.get(segments.size() - 1);
-    }
-
-    /** A segment is in hash order, so its tags go in as one sweep of the table, with no random cache misses. */
-    void add(Segment segment, SegmentReader reader) {
-        TagTable filling = Objects.requireNonNull(table);
-        reader.read(segment, batch -> filling.insert(batch, byStamp.size()));
-        byStamp.add(segment);
-        segments.add(segment);
-        entries += segment.count();
-        times = times.and(segment.times());
     }
 
     /** Forgets its oldest segments. A search that is under way may still see them. */
@@ -128,62 +144,55 @@ final class Volume implements Haystack, AutoCloseable {
     }
 
     void recount() {
-        entries = segments.stream().mapToLong(Segment::count).sum();
+        afterIndex = segments.stream()
+                .mapToLong(segment -> segment.key().afterIndex())
+                .min()
+                .orElse(-1);
+        entries = Segment.entries(segments);
         times = segments.stream().map(Segment::times).reduce(EventTimes.NONE, EventTimes::and);
     }
 
     long memoryBytes() {
-        return table == null
-                ? 0
-                : table.memoryBytes()
-                        + segments.stream().mapToLong(Segment::memoryBytes).sum();
+        long held = table == null ? 0 : table.memoryBytes();
+        return held + segments.stream().mapToLong(Segment::memoryBytes).sum();
     }
 
-    /** Writes and syncs a full volume's table, on any thread. */
-    void store(SegmentWriter writer) throws IOException {
-        TagTable full = Objects.requireNonNull(table);
-        Segment.Key none = new Segment.Key(0, -1, -1);
-        List<Segment.Key> keys = byStamp.stream()
-                .map(segment -> segment == null ? none : segment.key())
-                .toList();
-        String name = TagFile.FILE_PREFIX + (segments.get(0).key().afterIndex() + 1) + "-"
-                + Long.toHexString(ThreadLocalRandom.current().nextLong());
-        Path path = writer.folder().resolve(name);
-        TagFile written = new TagFile(path, full.lines(), keys);
-        try (FileOutputStream out = writer.create(path)) {
-            written.write(full, out);
-        } catch (IOException e) {
-            Files.deleteIfExists(path);
-            throw e;
-        }
-        file = written;
-    }
-
-    /** The same with its table in memory, on any thread. A file that is missing or damaged costs only a build. */
-    Volume loaded() {
-        TagFile stored = file;
-        try {
-            return stored == null ? build(segments) : new Volume(byStamp, stored.load(), stored);
-        } catch (DamagedFileException e) {
-            if (stored == null) {
-                throw e;
+    /** The same with its table in memory, on any thread. If its file is damaged, each segment becomes a volume. */
+    void load(Consumer<Volume> loaded) {
+        if (file != null) {
+            try {
+                loaded.accept(new Volume(byStamp, file.load(), file));
+                return;
+            } catch (DamagedFileException e) {
+                LOG.debug("Passing over an index: {}", e.getMessage());
             }
-            return build(segments);
         }
+        segments.forEach(segment -> loaded.accept(of(segment)));
     }
 
-    /** Searches its file, whether or not the table is in memory too. */
+    /** Searches its files, without its table in memory. */
     @Override
     public boolean contains(long high, int low, OpenFiles files) {
-        return Objects.requireNonNull(file).anyMatch(high, files, stamp -> {
-            Segment segment = byStamp.get(stamp);
-            return segment != null && segment.contains(high, low, files);
-        });
+        return file == null
+                ? holds(0, high, low, files)
+                : file.anyMatch(high, files, place -> at(place).contains(high, low, files));
     }
 
-    /** Frees its memory. A stored volume can still be searched on disk. */
+    /** Where the fingerprint of a tag in its table is. */
+    Haystack at(int place) {
+        TagFile stored = file;
+        return stored == null ? this : (high, low, files) -> holds(stored.stamp(place, files), high, low, files);
+    }
+
+    private boolean holds(int stamp, long high, int low, OpenFiles files) {
+        Segment segment = byStamp.get(stamp);
+        return segment != null && segment.contains(high, low, files);
+    }
+
+    /** Frees its memory. It can still be searched on disk. */
     @Override
     public void close() {
+        takeTable();
         if (table != null) {
             table.close();
             table = null;

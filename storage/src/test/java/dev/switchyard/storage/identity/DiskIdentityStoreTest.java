@@ -85,7 +85,7 @@ class DiskIdentityStoreTest {
     void aSyncWritesAndForcesEachClosedFileOnce() throws IOException {
         Path cache = root.resolve("cache");
         var host = new DiskIdentityStore.Host(
-                Model.SETTINGS, () -> Model.LATENESS_ONLY, () -> 0, never -> {}, Runnable::run, damage -> {});
+                Model.SETTINGS, () -> Model.LATENESS_ONLY, () -> 0, never -> {}, Runnable::run, damage -> {}, () -> 0);
         try (DiskIdentityStore store = DiskIdentityStore.open(cache, null, -1, host)) {
             long first = fill(store, 2, 10, 100);
             long last = fill(store, 1, 10, 100);
@@ -238,7 +238,7 @@ class DiskIdentityStoreTest {
     void aDiskThatKeepsRefusingStopsTheStoreInsteadOfFillingMemory() throws IOException {
         try (DiskIdentityStore store = open(null, -1)) {
             Folders.delete(root.resolve("cache"));
-            assertThatThrownBy(() -> IntStream.range(0, 200).forEach(i -> load(List.of(store), i, 50_000, 200)))
+            assertThatThrownBy(() -> IntStream.range(0, 200).forEach(i -> load(List.of(store), i, 100_000, 200)))
                     .hasMessageContaining("cannot write identities");
         }
     }
@@ -334,6 +334,27 @@ class DiskIdentityStoreTest {
             assertThat(claim(store, all)).isEqualTo(71_000);
             Model.Id twice = new Model.Id(1, 2);
             assertThat(claim(store, Model.fingerprints(List.of(twice, twice)))).isOne();
+        }
+    }
+
+    @Test
+    void aGenerationOfSeveralSegmentsIsFoundWholeAfterARestart() throws IOException {
+        Fingerprints sample = new Fingerprints();
+        try (DiskIdentityStore store = open(null, -1)) {
+            SplittableRandom random = new SplittableRandom(5);
+            Fingerprints batch = new Fingerprints();
+            for (int entry = 0; entry < 700; entry++) {
+                batch.clear();
+                IntStream.range(0, 10_000).forEach(i -> batch.add(random.nextLong(), random.nextLong()));
+                sample.add(batch.high(entry), batch.low(entry));
+                store.add(batch, 0, 0);
+            }
+            assertThat(Model.count(Model.find(store, sample, 0))).isEqualTo(700);
+            store.closeGeneration(0, 5, 0);
+        }
+        assertThat(Folders.list(root.resolve("cache"), Segment.FILE_PREFIX)).hasSize(2);
+        try (DiskIdentityStore store = open(null, -1)) {
+            assertThat(Model.count(Model.find(store, sample, 0))).isEqualTo(700);
         }
     }
 

@@ -10,16 +10,24 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LongMemoryTest {
     private static final long NEW_TIME_S = 1_000_000;
+    /** So many generations in memory have too many tables. */
+    private static final int UNTIL_MERGED = 25;
 
     @TempDir
     Path root;
@@ -44,15 +52,18 @@ class LongMemoryTest {
         }
     }
 
-    @Test
-    void whatHasLeftMemoryIsFoundByItsTimeAlsoAfterARestartAndFromASnapshot() throws IOException {
-        allowance = Model.ALL_ON_DISK;
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatHasLeftMemoryIsFoundByItsTimeAlsoAfterARestartAndFromASnapshot(boolean merged) throws IOException {
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         Model.Entry first;
         Model.Entry last;
         try (DiskIdentityStore store = open("a", null, -1)) {
             first = fill(store, 1, 5000);
+            fill(store, merged ? UNTIL_MERGED : 0, 5000);
+            allowance = Model.ALL_ON_DISK;
             last = fill(store, 60, 5000);
+            assertThat(Folders.list(root.resolve("a"), TagFile.FILE_PREFIX)).hasSize(merged ? 1 : 0);
             assertOnDiskOnly(store, first);
             try (IdentitySnapshot files = store.snapshot(last.index())) {
                 files.writeTo(snapshot);
@@ -67,11 +78,12 @@ class LongMemoryTest {
     }
 
     @Test
-    void aFlippedBitInATableOnDiskIsThrownAndThenTheTableIsBuiltAgain() throws IOException {
-        allowance = Model.ALL_ON_DISK;
+    void aFlippedBitInATableOnDiskIsThrownAndThenItsSegmentsAreSearchedWithoutIt() throws IOException {
         Model.Entry first;
         try (DiskIdentityStore store = open("a", null, -1)) {
             first = fill(store, 1, 5000);
+            fill(store, UNTIL_MERGED, 5000);
+            allowance = Model.ALL_ON_DISK;
             fill(store, 60, 5000);
             Path oldest =
                     Folders.list(root.resolve("a"), TagFile.FILE_PREFIX + "0-").get(0);
@@ -118,6 +130,26 @@ class LongMemoryTest {
     }
 
     @Test
+    void whileReadsWaitForTheDiskEvenOneIsLeftToAnotherThread() throws IOException {
+        AtomicLong clock = new AtomicLong();
+        AtomicLong readNanos = new AtomicLong(500_000);
+        var host = Model.host(() -> allowance, Runnable::run, () -> clock.addAndGet(readNanos.get()));
+        try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
+            List<Model.Id> one = fill(store, 1, 1).ids();
+            for (int i = 0; i < 10; i++) {
+                assertThat(Model.count(store, one, NEW_TIME_S)).isOne();
+            }
+            assertThat(search(store, one, NEW_TIME_S)).isNotNull();
+
+            readNanos.set(5_000);
+            for (int i = 0; i < 100; i++) {
+                assertThat(Model.count(store, one, NEW_TIME_S)).isOne();
+            }
+            assertThat(search(store, one, NEW_TIME_S)).isNull();
+        }
+    }
+
+    @Test
     void whatIsAddedWhileASearchRunsIsFoundWhereverItHasGotTo() throws IOException {
         for (int generations : new int[] {0, 1, 5, 60}) {
             allowance = Model.ALL_ON_DISK;
@@ -146,6 +178,28 @@ class LongMemoryTest {
     }
 
     @Test
+    void whatHadNoTableWhenASearchBeganIsFoundWhenItHasOne() throws IOException {
+        Queue<Runnable> background = new ArrayDeque<>();
+        try (DiskIdentityStore store =
+                DiskIdentityStore.open(root, null, -1, Model.host(() -> allowance, background::add))) {
+            List<Model.Id> ids = new ArrayList<>(fill(store, 1, 100).ids());
+            background.remove().run();
+            ids.addAll(fill(store, 1, 100).ids());
+            Fingerprints asked = Model.fingerprints(ids);
+            long[] times = Model.times(200, NEW_TIME_S);
+            boolean[] found = new boolean[200];
+            IdentityLookup.Search search = Objects.requireNonNull(store.find(asked, times, found, null));
+
+            background.remove().run();
+            fill(store, 1, 100);
+            search.run();
+
+            assertThat(store.find(asked, times, found, search)).isNull();
+            assertThat(Model.count(found)).isEqualTo(200);
+        }
+    }
+
+    @Test
     void aDayOfSmallGenerationsTakesFewFiles() throws IOException {
         try (DiskIdentityStore store = open("a", null, -1)) {
             fill(store, 1500, 10);
@@ -161,14 +215,14 @@ class LongMemoryTest {
     @Test
     void aStartReadsNoSegmentThatAStoredTableCovers() throws IOException {
         try (DiskIdentityStore store = open("a", null, -1)) {
-            fill(store, 20, 10_000);
+            fill(store, UNTIL_MERGED, 10_000);
         }
         Path oldest = Folders.list(root.resolve("a"), "ids-0-0-").get(0);
         byte[] intact = Files.readAllBytes(oldest);
         DiskIdentityStoreTest.flipLastEntry(oldest);
         try (DiskIdentityStore store = open("a", null, -1)) {
             Files.write(oldest, intact);
-            assertThat(store.size()).isEqualTo(200_000);
+            assertThat(store.size()).isEqualTo(UNTIL_MERGED * 10_000);
             model.check(store);
         }
     }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -41,9 +42,20 @@ final class Model {
     }
 
     static DiskIdentityStore.Host host(Supplier<Allowance> allowance, Executor background) {
-        return new DiskIdentityStore.Host(SETTINGS, allowance, () -> Long.MIN_VALUE, background, background, damage -> {
-            throw damage;
-        });
+        return host(allowance, background, () -> 0);
+    }
+
+    static DiskIdentityStore.Host host(Supplier<Allowance> allowance, Executor background, LongSupplier nanoTime) {
+        return new DiskIdentityStore.Host(
+                SETTINGS,
+                allowance,
+                () -> Long.MIN_VALUE,
+                background,
+                background,
+                damage -> {
+                    throw damage;
+                },
+                nanoTime);
     }
 
     Entry append(int identities, boolean closes, long horizon) {
