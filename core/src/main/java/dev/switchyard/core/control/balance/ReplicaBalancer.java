@@ -103,8 +103,12 @@ public final class ReplicaBalancer {
         // Evening out waits for repairs, and for every node, since one that is restarting will want its share back.
         boolean calm = begun.isEmpty() && load.keySet().stream().allMatch(node -> census.up(node, nowMs) != null);
         if (calm) {
-            int least =
-                    takers.stream().mapToInt(node -> loadOf(node.name())).min().orElse(0);
+            int least = takers.stream()
+                    .map(Member::name)
+                    .filter(node -> !isBusierThanMost(node))
+                    .mapToInt(this::loadOf)
+                    .min()
+                    .orElse(0);
             still.forEach(group -> improve(group, least));
             unburden(still);
         }
