@@ -72,7 +72,7 @@ class StrainTest {
         Rig rig = restarted(Rig.members(3, 0), BUSY);
         assertThat(led(rig, "n0")).isZero();
         rig.strains.put("n0", new Strain(0.4, false, false));
-        rig.run(70);
+        rig.run(60);
         assertThat(led(rig, "n0")).isGreaterThan(12);
     }
 
@@ -83,7 +83,7 @@ class StrainTest {
         assertThat(led(rig, "n0")).isZero();
         rig.strains.put("n1", SLOW);
         rig.strains.put("n2", SLOW);
-        rig.run(70);
+        rig.run(60);
         assertThat(led(rig, "n0")).isGreaterThan(12);
     }
 
@@ -166,7 +166,7 @@ class StrainTest {
         rig.down.add("n0");
         rig.run(5);
         rig.down.clear();
-        rig.run(80);
+        rig.run(70);
         return rig;
     }
 
