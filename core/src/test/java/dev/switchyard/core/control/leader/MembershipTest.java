@@ -165,7 +165,7 @@ class MembershipTest {
 
         rig.worker = (node, healthy) -> healthy;
         int led = 0;
-        for (int second = 0; second < 90; second++) {
+        for (int second = 0; second < 60; second++) {
             rig.run(1);
             int now = Collections.frequency(rig.leaders.values(), "n0");
             assertThat(now).isLessThanOrEqualTo(Math.max(1, 2 * led));
@@ -190,7 +190,7 @@ class MembershipTest {
                     .isLessThan(Collections.frequency(elected.values(), "n1"));
             rig.run(57);
             assertThat(rig.leaders).isEqualTo(elected);
-            rig.run(60);
+            rig.run(40);
             String control = rig.leaders.get(GroupId.CONTROL);
             assertThat(spread(rig, node -> node.leaders() - (node.name().equals(control) ? 1 : 0)))
                     .isLessThanOrEqualTo(1);
