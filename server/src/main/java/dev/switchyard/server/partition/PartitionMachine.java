@@ -290,12 +290,13 @@ final class PartitionMachine implements ReplicatedMachine {
     /** Completes once the ledger has every backfill that is in the log now. It may never. */
     CompletableFuture<Void> whenRecorded() {
         CompletableFuture<Void> recorded = new CompletableFuture<>();
-        loop.execute(() -> {
+        // A leader that was deposed while frozen would not know of later backfills.
+        replica.confirmLeading().thenRunAsync(() -> {
             Leadership leading = leadership;
             if (leading != null) {
                 leading.whenRecorded(recorded);
             }
-        });
+        }, loop);
         return recorded;
     }
 
