@@ -291,12 +291,15 @@ final class PartitionMachine implements ReplicatedMachine {
     CompletableFuture<Void> whenRecorded() {
         CompletableFuture<Void> recorded = new CompletableFuture<>();
         // A leader that was deposed while frozen would not know of later backfills.
-        replica.confirmLeading().thenRunAsync(() -> {
-            Leadership leading = leadership;
-            if (leading != null) {
-                leading.whenRecorded(recorded);
-            }
-        }, loop);
+        replica.confirmLeading()
+                .thenRunAsync(
+                        () -> {
+                            Leadership leading = leadership;
+                            if (leading != null) {
+                                leading.whenRecorded(recorded);
+                            }
+                        },
+                        loop);
         return recorded;
     }
 

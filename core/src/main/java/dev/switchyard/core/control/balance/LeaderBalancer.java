@@ -167,8 +167,9 @@ public final class LeaderBalancer {
         if (count <= fewest + 1 || (giver.slow() ? history.isNewToLeading(from, nowMs) : failingOver)) {
             return List.of();
         }
-        double mostCpu =
-                giver.slow() ? MOST_CPU : Math.max(BUSY_CPU - UNUSUAL_CPU, Math.min(giver.cpu() - GAIN_CPU, MOST_CPU));
+        // The loss of a node with several shares would swamp its followers.
+        double easyCpu = count > 2 * workload.logsPerNode() ? BUSY_CPU + UNUSUAL_CPU : BUSY_CPU - UNUSUAL_CPU;
+        double mostCpu = giver.slow() ? MOST_CPU : Math.max(easyCpu, Math.min(giver.cpu() - GAIN_CPU, MOST_CPU));
         return leaders.chain(from, node -> leaders.count(node) + 1 < count, (node, work) -> {
             boolean fits = workload.cpuWith(node, work) <= mostCpu || readTheSameCores(node, from);
             // Once senders wait, a saturated giver's reading no longer shows how much it has to do.

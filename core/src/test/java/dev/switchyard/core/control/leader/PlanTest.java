@@ -149,7 +149,7 @@ class PlanTest {
         rig.worker = (node, ok) -> ok.lane().equals(Lane.owner("v2")) && node.equals("n1")
                 ? new WorkerReport(ok.lane(), ok.build(), true, null, 0, List.of(POISON), 0)
                 : ok;
-        assertThat(reasonAt(Phase.ROLLED_BACK)).contains("e7", "partition 3", "ArithmeticException");
+        assertThat(reasonAt(Phase.ROLLED_BACK)).contains("e7", "log 3", "ArithmeticException");
         assertThat(rig.status().stuck())
                 .containsExactly(
                         new Status.Stuck("v2", false, Lane.Role.OWNER, "n1", POISON, "switchyard patch v2 --like v1"));

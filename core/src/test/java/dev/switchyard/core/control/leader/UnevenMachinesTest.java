@@ -52,6 +52,15 @@ class UnevenMachinesTest {
     }
 
     @Test
+    void aNodeDoesNotKeepThreeLogsThatItCarriesEasilyWhileAnotherHasNone() {
+        Rig rig = settled(3);
+        rig.nodes.keySet().forEach(node -> rig.strains.put(node, new Strain(0.48, false, false)));
+        rig.leaders.replaceAll((group, node) -> "n0");
+        rig.run(30);
+        assertThat(logsLedBy(rig, "n0")).hasSize(2);
+    }
+
+    @Test
     void aShortBurstMovesNothing() {
         Rig rig = settled(3);
         load = 0.38;
