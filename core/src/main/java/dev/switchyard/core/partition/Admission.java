@@ -5,6 +5,7 @@ import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.LongNames;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.partition.IdentityLookup.Search;
+import dev.switchyard.core.rows.RowFloods;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
     private static final String TOO_MANY_NAMES = "this tenant is past " + LongNames.LIMIT + "; send it again later";
+    private static final String TOO_MANY_ROWS = "this tenant is past " + RowFloods.LIMIT + "; send it again later";
 
     private final Settings settings;
     private final int partition;
@@ -34,6 +36,7 @@ final class Admission {
     private final IdentityKey key;
     private final IdentityLookup identities;
     private final LongNames longNames;
+    final HeldTenants held;
     private final BlockWriter block;
     private final Map<Long, BlockWriter> parked = new TreeMap<>();
     private final ParkingRoom room;
@@ -61,6 +64,7 @@ final class Admission {
         partitioner = settings.partitioner().withLogs(logs);
         this.room = room;
         parking = new ParkingShares(settings, room);
+        held = new HeldTenants(settings);
         longNames = new LongNames(key);
         block = new BlockWriter(key, longNames);
         run = new ScannedRun(key);
@@ -118,12 +122,19 @@ final class Admission {
             if (codes[i] == Verdict.UNKNOWN.code() && run.isHeldBack(i)) {
                 details.put(i, TOO_MANY_NAMES);
                 last = i;
+            } else if (codes[i] == Verdict.UNKNOWN.code() && held.holds(run, i)) {
+                details.put(i, TOO_MANY_ROWS);
+                last = i;
             }
         }
         if (last >= 0) {
             room.onTooManyNames().accept(run.reread(last).tenant());
         }
         return details;
+    }
+
+    private boolean isHeldBack(int event) {
+        return run.isHeldBack(event) || held.holds(run, event);
     }
 
     /** What the last run waits for. */
@@ -161,7 +172,7 @@ final class Admission {
                 verdict = Verdict.TOO_LATE;
             } else if (time > latest) {
                 verdict = time > latestByRealTime ? Verdict.TOO_EARLY : Verdict.UNKNOWN;
-            } else if (run.isHeldBack(i)) {
+            } else if (isHeldBack(i)) {
                 verdict = Verdict.UNKNOWN;
                 anyHeldBack = true;
             } else if (time >= unopenedNanos && !parking.tryTake(run.reread(i), i)) {
@@ -181,7 +192,7 @@ final class Admission {
     private void rejudgeLate(byte[] codes, Verdict verdict) {
         for (int i = 0; i < codes.length; i++) {
             if (codes[i] == Verdict.TOO_LATE.code() && !EventFormat.isClamped(run.timesNanos()[i])) {
-                boolean heldBack = run.isHeldBack(i);
+                boolean heldBack = isHeldBack(i);
                 anyHeldBack |= heldBack;
                 codes[i] = heldBack ? Verdict.UNKNOWN.code() : verdict.code();
                 inTime[i] = !heldBack && verdict == Verdict.ADJUSTED;

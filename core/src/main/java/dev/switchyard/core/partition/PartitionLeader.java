@@ -166,6 +166,20 @@ public final class PartitionLeader {
         return admission == null ? 0 : admission.parkingTableBytes();
     }
 
+    /** The tenant has made too many rows, so its events get unknown until the ledger has those. */
+    public void holdBack(String tenant) {
+        if (admission != null) {
+            admission.held.hold(tenant, timeS);
+        }
+    }
+
+    /** The ledger has every owner's commits through this tick. */
+    public void ownersCommitted(long tickS) {
+        if (admission != null) {
+            admission.held.release(tickS, timeS);
+        }
+    }
+
     /** Lets every replica drop the log before this time. The next batch carries it. */
     public void allowTrimBefore(long logTimeS) {
         trimS = Math.max(trimS, logTimeS);

@@ -59,6 +59,22 @@ class LongNamesTest {
     }
 
     @Test
+    void aTenantWithTooManyRowsWaitsAloneAndOnlyUntilTheLedgerHasThem() {
+        admission.held.hold("flooder", logTimeS);
+
+        logTimeS += 2 * SETTINGS.flushS();
+        admission.held.release(NOW_S, logTimeS);
+        Bytes waiting = run(i -> "flooder", i -> "calls", NOW_S);
+        Verdicts held = judge(waiting);
+        assertThat(held.codes()).containsOnly(Verdict.UNKNOWN.code());
+        assertThat(held.details().values()).hasSize(RUN).allMatch(detail -> detail.contains("different rows"));
+        assertAccepted(run(i -> "tenant-" + ids, i -> "calls", NOW_S));
+
+        admission.held.release(NOW_S + SETTINGS.flushS(), logTimeS);
+        assertAccepted(waiting);
+    }
+
+    @Test
     void earlyAndBackfilledEventsWaitTooAndLateOnesStayLate() {
         flood();
         Bytes late = run(i -> "flooder", i -> name(ids, 1000), NOW_S - 5000);

@@ -2,6 +2,7 @@ package dev.switchyard.server.partition;
 
 import dev.switchyard.core.block.LongNames;
 import dev.switchyard.core.partition.ParkingRoom;
+import dev.switchyard.core.rows.RowFloods;
 import dev.switchyard.server.runtime.MemoryAccount;
 import dev.switchyard.server.runtime.MemoryBudget;
 import java.util.Collection;
@@ -36,7 +37,8 @@ final class Parking {
                         LIMIT_BYTES,
                         "Tenant " + tenant + " has used its share, so its events for windows that have not opened get"
                                 + " unknown. Its senders' clocks may be ahead."),
-                tenant -> rows.reachedLimit("Tenant " + tenant + " is past " + LongNames.LIMIT
-                        + ", so its events with further ones get unknown. Its senders may put an id in the meter."));
+                tenant -> rows.reachedLimit(
+                        "Tenant " + tenant + " is past " + LongNames.LIMIT + " or " + RowFloods.LIMIT
+                                + ", so its events get unknown. Its senders may put an id in the meter or in a dimension."));
     }
 }
