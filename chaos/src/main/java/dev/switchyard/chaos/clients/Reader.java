@@ -162,7 +162,8 @@ final class Reader {
                     reply.logTime().getEpochSecond(),
                     reply.degraded() != null,
                     reply.caughtUp(),
-                    leaders));
+                    leaders,
+                    reply.rememberedSince().getEpochSecond()));
             return reply.caughtUp();
         });
     }

@@ -133,9 +133,18 @@ public sealed interface Entry {
         }
     }
 
-    /** @param leaders by group */
+    /**
+     * @param leaders by group
+     * @param rememberedSinceS an identity that was logged before this may be forgotten, since memory was short
+     */
     record StatusRead(
-            Span span, int node, long logTimeS, boolean degraded, boolean caughtUp, Map<String, String> leaders)
+            Span span,
+            int node,
+            long logTimeS,
+            boolean degraded,
+            boolean caughtUp,
+            Map<String, String> leaders,
+            long rememberedSinceS)
             implements Entry {}
 
     record FeedRead(Span span, int node, long after, Changes reply) implements Entry {}

@@ -141,6 +141,20 @@ class CheckerTest {
                 null);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false"})
+    void aResendWithANewTimeMayBeAcceptedOnlyOnceStatusSaysThatItIsForgotten(long forgottenS, boolean caught) {
+        Attempt first = accepted().attempts().get(0);
+        long nowS = first.loggedAtS() + 3600;
+        Span span = new Span(nowS * 1_000_000, nowS * 1_000_000 + 1);
+        Entry.Event again = new Entry.Event(first.event().identity(), Instant.ofEpochSecond(nowS), BigDecimal.ONE);
+        record.add(new Send(span, "", 0, List.of(new Attempt(again, Verdict.ACCEPTED, nowS, false))));
+        Span later = new Span(span.endUs() + 5_000_000, span.endUs() + 5_000_001);
+        record.add(new Entry.StatusRead(later, 1, nowS, false, true, Map.of(), first.loggedAtS() + forgottenS));
+
+        assertThat(Checker.check(record).broken().containsKey(Promise.VERDICTS)).isEqualTo(caught);
+    }
+
     @Test
     void aMissingRowIsCaught() {
         doctor(sealed(), read -> read.putArray("rows"));
