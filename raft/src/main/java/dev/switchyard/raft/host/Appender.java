@@ -114,7 +114,8 @@ final class Appender extends LogAppenderBase {
             return;
         }
         lateTicks = Math.min(lateTicks, OwnLink.SLOW_TICKS) + 1;
-        if (System.nanoTime() - lastSentNs > QUIET_NS) {
+        // An answer to entries waits for a sync, so only a heartbeat can tell a slow link from a slow disk.
+        if (System.nanoTime() - lastSentNs > QUIET_NS || lateTicks > 2) {
             triggerHeartbeat();
         }
         if (getLeaderState().isFollowerBootstrapping(follower)) {

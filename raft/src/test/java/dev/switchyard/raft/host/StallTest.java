@@ -105,6 +105,22 @@ class StallTest {
     }
 
     @Test
+    void leaderWhoseFollowersSyncSlowlyStays() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            long term = hosts.status("a").term();
+            Replica leader = hosts.machine(hosts.leader()).replica;
+            for (int i = 0; i < 20; i++) {
+                hosts.followers()
+                        .forEach(name -> engine(hosts, name).log().writer().submit(() -> Hosts.sleep(152)));
+                leader.append(ListMachine.entry("slow", 0)).join();
+            }
+            assertThat(hosts.status("a").term()).isEqualTo(term);
+        }
+    }
+
+    @Test
     void leaderThatWasElectedOnSlowLinksStays() throws IOException {
         try (Hosts hosts = new Hosts(root)) {
             ABC.forEach(name -> hosts.delay(name, 170));

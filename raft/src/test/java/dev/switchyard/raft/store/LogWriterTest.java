@@ -98,6 +98,21 @@ class LogWriterTest {
     }
 
     @Test
+    void readsThroughThePageCacheSeeEachDurableEntryWhileTheNextIsWritten() throws IOException {
+        try (LogWriter writer = writer()) {
+            CompletableFuture<Void> durable = append(writer, 1, 700);
+            LogFile open = new LogFile(path.resolve(LogFolder.openName(0)), 0, LogFile.OPEN);
+            for (int index = 0; index < 300; index++) {
+                durable.join();
+                durable = append(writer, 1, 700);
+                do {
+                    assertThat(open.read(index, index, 1)).containsExactly(model.get(index));
+                } while (!durable.isDone());
+            }
+        }
+    }
+
+    @Test
     void powerCutThatKeepsOnlyTheLaterBlocksOfAWriteLosesNothingBeforeIt() throws IOException {
         try (LogWriter writer = writer()) {
             append(writer, 1, 5_000);
