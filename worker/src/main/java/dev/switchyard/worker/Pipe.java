@@ -44,6 +44,8 @@ public final class Pipe {
         CREDIT,
         /** From the worker: the run is over, because of this event. */
         STUCK,
+        /** From the worker: this tenant makes too many rows. */
+        FLOOD,
         /** From the worker: why it is about to end, or nothing if it has just blamed an event. */
         LAST_WORDS,
         /** From the worker: the job has used an event after it had returned from it, at this place. */

@@ -119,6 +119,8 @@ final class Runner implements Runnable {
         Computation computation =
                 new Computation(setup.settings(), task, open.from(), threads, build, Computation.CHUNK_BYTES, commits);
         computation.spillTo(new Spill(() -> Math.max(LEAST_ROW_BYTES, ROW_BYTES / allRuns.get()), ScratchFile::new));
+        computation.reportFloodsTo(
+                tenant -> out.accept(new Message(Kind.FLOOD, task.attempt(), 0, Bytes.utf8(tenant))));
         end(task.attempt());
         runs.put(task.attempt(), new Run(task, computation));
         allRuns.incrementAndGet();

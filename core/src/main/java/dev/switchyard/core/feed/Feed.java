@@ -44,6 +44,9 @@ public final class Feed implements RunListener {
         /** The worker has got to where the feed first met the end of the log. */
         default void replayed() {}
 
+        /** The tenant's events make too many rows. */
+        default void flooded(String tenant) {}
+
         /** The run is over and closed. The event is given if it was to blame. */
         void failed(WorkerReport.@Nullable Stuck stuck);
     }
@@ -152,6 +155,14 @@ public final class Feed implements RunListener {
             uncreditedBytes -= bytes;
             catchUp();
         });
+    }
+
+    /** A version on trial must not cost a tenant anything. */
+    @Override
+    public void flooded(String tenant) {
+        if (!task.lane().shadow() && task.audit() == null) {
+            whileOpen(() -> sink.flooded(tenant));
+        }
     }
 
     @Override

@@ -20,6 +20,9 @@ public interface FeedHost {
     /** While it has none, workers must not be fed. Any thread may ask. */
     boolean hasRoom();
 
+    /** Has the tenant's events wait until the ledger has its rows. */
+    default void holdBack(String tenant) {}
+
     long nowMs();
 
     long newAttempt();

@@ -97,6 +97,11 @@ final class LaneFeeder implements Feed.Sink {
     }
 
     @Override
+    public void flooded(String tenant) {
+        host.holdBack(tenant);
+    }
+
+    @Override
     public void committed(Commit chunk) {
         if (handover != null && handover.isOvertakenBy(chunk)) {
             endHandover();

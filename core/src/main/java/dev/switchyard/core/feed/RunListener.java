@@ -18,6 +18,9 @@ public interface RunListener {
 
     void reachedMark();
 
+    /** The tenant's events make too many rows. */
+    default void flooded(String tenant) {}
+
     /** The run is over without having been closed. The event is given if it was to blame. */
     void ended(WorkerReport.@Nullable Stuck stuck);
 }

@@ -5,6 +5,7 @@ import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.LogReader;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.RowFloods;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.job.Job;
@@ -36,6 +37,8 @@ public final class Computation implements LogReader.Listener {
     private volatile List<ComputationPart> parts = List.of();
 
     private @Nullable Spill spill;
+    private Consumer<String> onFlood = tenant -> {};
+    private final RowFloods floods = new RowFloods(RowFloods.LIMIT_BYTES, tenant -> onFlood.accept(tenant));
 
     /** On the caller's thread alone. */
     public Computation(
@@ -73,6 +76,11 @@ public final class Computation implements LogReader.Listener {
     /** Without this, all rows stay in memory. With it, {@link #close} must be called. */
     public void spillTo(Spill room) {
         spill = new Spill(() -> room.limitBytes().getAsLong() / parts.size(), room.files());
+    }
+
+    /** The listener hears, on a thread of the job, a tenant that makes too many rows. */
+    public void reportFloodsTo(Consumer<String> listener) {
+        onFlood = listener;
     }
 
     public void close() {
@@ -117,7 +125,7 @@ public final class Computation implements LogReader.Listener {
     }
 
     private void addPart() {
-        ComputationPart added = new ComputationPart(settings.smallestS(), threads.newJob(), this::share);
+        ComputationPart added = new ComputationPart(settings.smallestS(), threads.newJob(), this::share, floods);
         parts = Stream.concat(parts.stream(), Stream.of(added)).toList();
     }
 
@@ -162,6 +170,7 @@ public final class Computation implements LogReader.Listener {
         }
         if (flush) {
             parts.forEach(ComputationPart::renewAllowance);
+            floods.reset();
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.switchyard.core.worker;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.block.Names;
+import dev.switchyard.core.rows.RowFloods;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Window;
@@ -27,12 +28,13 @@ final class ComputationPart {
     private final @Nullable OpenWindow[] recent = new OpenWindow[32];
 
     private final Selection chosen = new Selection(this::open);
-    private final RowAllowance allowance = new RowAllowance();
+    private final RowAllowance allowance;
     private @Nullable BlockReader current;
     private Names numbering = Dictionary.empty().series();
     private int stretches;
 
-    ComputationPart(long windowSizeS, Job job, Function<Window, BucketSet> shares) {
+    ComputationPart(long windowSizeS, Job job, Function<Window, BucketSet> shares, RowFloods floods) {
+        allowance = new RowAllowance(floods);
         this.windowSizeS = windowSizeS;
         this.job = job;
         this.shares = shares;

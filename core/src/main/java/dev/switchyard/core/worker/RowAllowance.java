@@ -1,5 +1,7 @@
 package dev.switchyard.core.worker;
 
+import dev.switchyard.core.rows.RowFloods;
+
 /**
  * Keeps the rows that a job makes between two flushes of a partition in proportion to its events. Whatever bounds the
  * events then bounds the commit too, and no sender can take the stock job past it.
@@ -7,6 +9,9 @@ package dev.switchyard.core.worker;
 final class RowAllowance {
     static final int FREE_ROWS = 500_000;
     static final int ROWS_PER_EVENT = 20;
+
+    /** Shared by a computation's parts. */
+    final RowFloods floods;
 
     private long events;
     private long rows;
@@ -21,6 +26,10 @@ final class RowAllowance {
 
     void need() {
         needed = true;
+    }
+
+    RowAllowance(RowFloods floods) {
+        this.floods = floods;
     }
 
     void earn(int moreEvents) {

@@ -54,11 +54,13 @@ final class Tally {
     /** Adds all that waits. Returns how many new rows came of what lay from this offset on. */
     int merge(int offset) {
         int before = byName.size();
+        int mark = byName.mark();
         byName.addAll(new Bytes(waiting.array(), 0, offset));
         int between = byName.size();
         byName.addAll(new Bytes(waiting.array(), offset, waiting.size() - offset));
         waiting.truncate(0);
         allowance.take(byName.size() - before);
+        allowance.floods.count(byName, mark);
         return byName.size() - between;
     }
 

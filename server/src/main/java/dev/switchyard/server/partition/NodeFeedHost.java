@@ -12,6 +12,7 @@ import dev.switchyard.server.worker.Workers;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +25,15 @@ final class NodeFeedHost implements FeedHost {
     private final int partition;
     private final Workers workers;
     private final CommitSender sender;
+    private final Consumer<String> onFlood;
     private final Set<Lane> stuckLanes = new HashSet<>();
 
     NodeFeedHost(int partition, Workers workers, CommitSender sender) {
+        this(partition, workers, sender, tenant -> {});
+    }
+
+    NodeFeedHost(int partition, Workers workers, CommitSender sender, Consumer<String> onFlood) {
+        this.onFlood = onFlood;
         this.partition = partition;
         this.workers = workers;
         this.sender = sender;
@@ -55,6 +62,11 @@ final class NodeFeedHost implements FeedHost {
     @Override
     public boolean hasRoom() {
         return sender.hasRoom();
+    }
+
+    @Override
+    public void holdBack(String tenant) {
+        onFlood.accept(tenant);
     }
 
     @Override

@@ -299,6 +299,10 @@ public final class WorkerProcess implements Worker, AutoCloseable {
                         lastWords, new String(message.body().array(), UTF_8));
             case COMMIT -> Optional.ofNullable(run).ifPresent(open -> commit(message, open));
             case CREDIT -> Optional.ofNullable(run).ifPresent(open -> open.listener.credited(message.number()));
+            case FLOOD ->
+                Optional.ofNullable(run)
+                        .ifPresent(open ->
+                                open.listener.flooded(new String(message.body().copy(), UTF_8)));
             case MARK -> Optional.ofNullable(run).ifPresent(open -> open.listener.reachedMark());
             default -> throw new MalformedException("a worker sent " + message.kind());
         }
