@@ -1,5 +1,6 @@
 package dev.switchyard.core.control.balance;
 
+import java.util.DoubleSummaryStatistics;
 import dev.switchyard.core.control.balance.Leaders.Handover;
 import dev.switchyard.core.control.cluster.Heartbeat.Strain;
 import dev.switchyard.core.control.cluster.Member;
@@ -36,12 +37,15 @@ public final class LeaderBalancer {
     static final double BUSY_CPU = 0.6;
     /** Above this, a new leader cannot work off the backlog that its handover leaves. */
     private static final double MOST_CPU = 0.85;
-    /** Only the busiest keep senders waiting, and each handover stops them all for a moment. */
-    static final double UNUSUAL_CPU = 0.1;
-    /** Readings of like machines differ by up to this much. */
-    private static final double NOISE_CPU = 0.15;
-    /** A move must leave the busier of its two nodes this much less busy than the giver was. */
-    private static final double GAIN_CPU = 0.05;
+    /** Readings of like machines differ from their mean by up to this much. */
+    static final double NOISE_CPU = 0.1;
+    /** Only a node that is this far above the others keeps senders waiting for longer than they do. */
+    private static final double EXCESS_CPU = 2 * NOISE_CPU;
+
+    /** Bursts and flushes are shorter. A node that is nearly saturated waits no longer. */
+    private static final long BRIEF_MS = 8000;
+    /** A neighbour's noise mostly is. */
+    private static final long LASTING_MS = 30_000;
 
     private final Roster roster;
     private final NodeReports census;
@@ -58,7 +62,8 @@ public final class LeaderBalancer {
     private final Map<String, Integer> taken = new TreeMap<>();
     private final List<Handover> planned = new ArrayList<>();
     private final int fewest;
-    private final double meanCpu;
+    private final DoubleSummaryStatistics cpus;
+    private final boolean roundDue;
 
     public LeaderBalancer(
             Settings settings, long logTimeS, Roster roster, NodeReports census, LoadHistory history, long nowMs) {
@@ -72,10 +77,10 @@ public final class LeaderBalancer {
         calm = isCalm(settings, logTimeS);
         failingOver = census.failingOver(roster, leads, FAILOVER_MS, nowMs);
         step = Math.max(1, (int) workload.logsPerNode() / 4);
-        meanCpu = census.allUp(nowMs).stream()
+        roundDue = calm && (workload.isIdle() || history.isRoundDue(nowMs));
+        cpus = census.allUp(nowMs).stream()
                 .mapToDouble(node -> node.beat().strain().urgentCpu())
-                .average()
-                .orElse(0);
+                .summaryStatistics();
         fewest = roster.seats().keySet().stream().mapToInt(leaders::count).min().orElse(0);
     }
 
@@ -94,6 +99,7 @@ public final class LeaderBalancer {
                 .forEach(this::relieve);
         if (calm) {
             leaders.nodes().stream()
+                    .filter(node -> roundDue || strain(node).slow())
                     .sorted(Comparator.comparingInt(node -> -leaders.count(node)))
                     .forEach(node -> give(node, () -> evening(node)));
         }
@@ -119,8 +125,10 @@ public final class LeaderBalancer {
 
     private void relieve(String node) {
         boolean relievable = !relief(node).isEmpty();
-        boolean lasting = history.staysRelievable(node, relievable, nowMs);
-        if (calm && relievable && (lasting || strain(node).slow()) && give(node, () -> relief(node))) {
+        long forMs = history.relievableForMs(node, relievable, nowMs);
+        boolean lasts = forMs >= (busyShare(node) >= MOST_CPU ? BRIEF_MS : LASTING_MS);
+        boolean due = strain(node).slow() || (lasts && roundDue);
+        if (calm && relievable && due && give(node, () -> relief(node))) {
             history.relieved(node, nowMs);
         }
     }
@@ -128,14 +136,12 @@ public final class LeaderBalancer {
     /** Moving control or the ledger stalls every window for a moment, so they go last. */
     private List<Handover> relief(String from) {
         double busy = busyShare(from);
-        boolean setsThePace = strain(from).slow() || busy >= Math.max(BUSY_CPU, meanCpu + UNUSUAL_CPU);
+        boolean setsThePace = strain(from).slow() || busy >= Math.max(BUSY_CPU, meanCpuBeside(from) + EXCESS_CPU);
         if (!setsThePace || history.isNewToLeading(from, nowMs)) {
             return List.of();
         }
-        Leaders.Room room = (node, work) -> isReady(node)
-                && !isSpared(node)
-                && strain(node).cpu() <= busy - NOISE_CPU
-                && workload.cpuWith(node, work) <= Math.min(busy - GAIN_CPU, MOST_CPU);
+        double mostCpu = strain(from).slow() ? MOST_CPU : mostCpuAfter(from);
+        Leaders.Room room = (node, work) -> isReady(node) && !isSpared(node) && workload.cpuWith(node, work) <= mostCpu;
         List<Handover> chain = leaders.chain(from, any -> true, room);
         if (!chain.isEmpty() || given(from) > 0) {
             return chain;
@@ -168,8 +174,8 @@ public final class LeaderBalancer {
             return List.of();
         }
         // The loss of a node with several shares would swamp its followers.
-        double easyCpu = count > 2 * workload.logsPerNode() ? BUSY_CPU + UNUSUAL_CPU : BUSY_CPU - UNUSUAL_CPU;
-        double mostCpu = giver.slow() ? MOST_CPU : Math.max(easyCpu, Math.min(giver.cpu() - GAIN_CPU, MOST_CPU));
+        double easyCpu = count > 2 * workload.logsPerNode() ? BUSY_CPU + NOISE_CPU : BUSY_CPU - NOISE_CPU;
+        double mostCpu = giver.slow() ? MOST_CPU : Math.max(easyCpu, mostCpuAfter(from));
         return leaders.chain(from, node -> leaders.count(node) + 1 < count, (node, work) -> {
             boolean fits = workload.cpuWith(node, work) <= mostCpu || readTheSameCores(node, from);
             // Once senders wait, a saturated giver's reading no longer shows how much it has to do.
@@ -212,6 +218,16 @@ public final class LeaderBalancer {
                 && !census.warmingUp(node, nowMs);
     }
 
+    /** How busy a handover may leave its taker: clearly less than the giver is, and not the next to need relief. */
+    private double mostCpuAfter(String giver) {
+        double unremarkable = Math.max(BUSY_CPU, meanCpuBeside(giver) + 1.5 * NOISE_CPU);
+        return Math.min(Math.min(strain(giver).urgentCpu() - NOISE_CPU, unremarkable), MOST_CPU);
+    }
+
+    private double meanCpuBeside(String node) {
+        return (cpus.getSum() - strain(node).urgentCpu()) / Math.max(1, cpus.getCount() - 1);
+    }
+
     private boolean isSpared(String node) {
         return strain(node).slowOfLate() || history.rests(node, nowMs);
     }
@@ -226,7 +242,7 @@ public final class LeaderBalancer {
                 .map(Member::host)
                 .distinct()
                 .count();
-        return hosts == 1 && Math.abs(strain(node).cpu() - strain(other).cpu()) < NOISE_CPU;
+        return hosts == 1 && Math.abs(strain(node).cpu() - strain(other).cpu()) <= NOISE_CPU;
     }
 
     private int given(String node) {

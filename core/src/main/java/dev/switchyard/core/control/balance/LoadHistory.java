@@ -15,8 +15,8 @@ public final class LoadHistory {
     private static final long WARM_MS = 20_000;
     /** Long enough for heartbeats to show who leads. */
     private static final long HEARD_MS = 3000;
-    /** Bursts, flushes and a neighbour's noise are shorter. */
-    private static final long LASTING_MS = 8000;
+    /** Every handover stops all senders for a moment, so rounds are a second apart for each node, up to this. */
+    private static final int MOST_BETWEEN_ROUNDS_S = 60;
 
     /** A replica's move copies its whole log, so it takes more than a leader's. */
     private static final double OVERWORKED_CPU = 0.75;
@@ -25,6 +25,8 @@ public final class LoadHistory {
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final Map<String, Past> nodes = new HashMap<>();
+
+    private long roundMs = NEVER;
 
     private static final class Past {
         final Rest rest = new Rest();
@@ -64,16 +66,22 @@ public final class LoadHistory {
         return nowMs - Math.max(past.easyMs, past.gaveMs) >= OVERWORKED_MS;
     }
 
-    /** Notes whether others could now relieve a node, and returns whether that has been so for a while. */
-    boolean staysRelievable(String node, boolean relievable, long nowMs) {
+    /** Notes whether others could now relieve a node, and returns for how long that has been so. */
+    long relievableForMs(String node, boolean relievable, long nowMs) {
         Past past = of(node, nowMs);
         if (!relievable) {
             past.unrelievableMs = nowMs;
         }
-        return nowMs - past.unrelievableMs >= LASTING_MS;
+        return nowMs - past.unrelievableMs;
+    }
+
+    /** Whether handovers that could wait have waited long enough. */
+    boolean isRoundDue(long nowMs) {
+        return nowMs - roundMs >= 1000L * Math.min(nodes.size(), MOST_BETWEEN_ROUNDS_S);
     }
 
     void handed(String from, String to, long nowMs) {
+        roundMs = nowMs;
         of(from, nowMs).gaveMs = nowMs;
         of(to, nowMs).tookMs = nowMs;
     }

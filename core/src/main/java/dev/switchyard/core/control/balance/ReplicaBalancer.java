@@ -169,7 +169,7 @@ public final class ReplicaBalancer {
     /** A machine that is busy with few replicas is slow, and may have just been relieved of some. */
     private boolean isBusierThanMost(String node) {
         return census.strain(node, nowMs).urgentCpu()
-                > Math.max(LeaderBalancer.BUSY_CPU, usualCpu + LeaderBalancer.UNUSUAL_CPU);
+                > Math.max(LeaderBalancer.BUSY_CPU, usualCpu + LeaderBalancer.NOISE_CPU);
     }
 
     /** A machine that giving up leaders has not relieved gives up its costliest replica, since it still has senders to serve. */

@@ -26,6 +26,7 @@ final class Workload {
     private final int nodes;
     private final int ledgers;
     private final double logsPerNode;
+    private final boolean idle;
     private final Map<GroupId, Double> sizes = new HashMap<>();
     private final Map<String, Double> work = new HashMap<>();
     private final Map<String, Double> added = new HashMap<>();
@@ -42,11 +43,17 @@ final class Workload {
         leaders.forEach((group, lead) -> sizes.put(
                 group, (double) census.strain(lead.node(), nowMs).intake().getOrDefault(group, 0L)));
         double meanIntake = sizes.values().stream().mapToDouble(each -> each).sum() / logs;
+        idle = meanIntake == 0;
         // Part of a log's cost is for each entry, however few events it has.
-        sizes.replaceAll((group, intake) -> meanIntake == 0 ? 1 : 0.25 + 0.75 * intake / meanIntake);
+        sizes.replaceAll((group, intake) -> idle ? 1 : 0.25 + 0.75 * intake / meanIntake);
         roster.placement()
                 .forEach((group, holders) -> holders.forEach(node -> work.merge(node, holding(group), Double::sum)));
         leaders.forEach((group, lead) -> work.merge(lead.node(), leading(group), Double::sum));
+    }
+
+    /** Whether no log is being sent events. */
+    boolean isIdle() {
+        return idle;
     }
 
     double logsPerNode() {

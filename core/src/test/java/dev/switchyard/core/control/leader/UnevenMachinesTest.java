@@ -2,6 +2,7 @@ package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import dev.switchyard.core.control.cluster.Heartbeat.Strain;
 import dev.switchyard.protocol.GroupId;
 import java.util.HashMap;
@@ -58,6 +59,35 @@ class UnevenMachinesTest {
         rig.leaders.replaceAll((group, node) -> "n0");
         rig.run(30);
         assertThat(logsLedBy(rig, "n0")).hasSize(2);
+    }
+
+    @Test
+    void machinesThatWanderAsOnSharedHostsButNeverSaturateKeepTheirLogs() {
+        Rig rig = settled(48);
+        load = 0.5;
+        for (int spell = 0; spell < 30; spell++) {
+            rig.nodes.keySet().forEach(node -> slowness.put(node, 0.75 + 0.5 * random.nextDouble()));
+            slowness.put("n" + random.nextInt(48), 1.4);
+            rig.run(20);
+        }
+        assertThat(rig.handovers).hasSizeLessThan(4);
+    }
+
+    @Test
+    void aLargeClusterUnderLoadGathersItsHandoversIntoRareRounds() {
+        Rig rig = settled(48);
+        load = 0.5;
+        List<Long> roundsS = new ArrayList<>(List.of(0L));
+        for (int second = 0; second < 300; second++) {
+            slowness.put("n" + second / 20, 1.9);
+            rig.handovers.clear();
+            rig.run(1);
+            if (!rig.handovers.isEmpty()) {
+                assertThat(rig.nowMs / 1000 - roundsS.get(roundsS.size() - 1)).isGreaterThanOrEqualTo(48);
+                roundsS.add(rig.nowMs / 1000);
+            }
+        }
+        assertThat(roundsS).hasSizeGreaterThan(3);
     }
 
     @Test
