@@ -143,10 +143,15 @@ final class PartitionMachine implements ReplicatedMachine {
 
     @Override
     public void apply(long index, Bytes entry) {
+        apply(index, entry, Bytes.EMPTY);
+    }
+
+    @Override
+    public void apply(long index, Bytes entry, Bytes hint) {
         loop.awaitOnEitherThread(() -> {
             Open current = Objects.requireNonNull(open);
             long previousIndex = current.state.index();
-            current.state.apply(index, entry);
+            current.state.apply(index, entry, hint);
             Leadership leading = leadership;
             if (leading != null) {
                 leading.applied(previousIndex, index, entry);
