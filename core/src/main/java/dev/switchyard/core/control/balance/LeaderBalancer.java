@@ -1,6 +1,5 @@
 package dev.switchyard.core.control.balance;
 
-import java.util.DoubleSummaryStatistics;
 import dev.switchyard.core.control.balance.Leaders.Handover;
 import dev.switchyard.core.control.cluster.Heartbeat.Strain;
 import dev.switchyard.core.control.cluster.Member;
@@ -10,6 +9,7 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
