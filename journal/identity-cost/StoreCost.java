@@ -115,6 +115,7 @@ public class StoreCost {
             for (long done = 0; done < perGeneration / 2; done += RUN * RUNS) { // An election comes at any time.
                 makeEntry(1);
                 store.add(FRESH, 1, 1);
+                while (!TASKS.isEmpty()) TASKS.remove().run();
             }
             for (String stage : List.of("no screen", "its first screen", "its second screen")) {
                 long first = next, longest = 0, judging = 0;

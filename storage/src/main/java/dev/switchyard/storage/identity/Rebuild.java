@@ -45,19 +45,25 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
         return join == null && volumes.tabled().size() > MOST_TABLES ? mergingTables(volumes) : join;
     }
 
-    /** The run that reads the fewest identities for each table that it saves. */
+    /**
+     * The run that reads the fewest identities for each table that it saves. Among runs that are about as good it takes
+     * the oldest, which leaves no small table between two large ones.
+     */
     private static @Nullable Rebuild mergingTables(Volumes volumes) {
         List<Volume> all = volumes.all();
         long mostEntries = Math.max(SMALL_ENTRIES, Math.min(MOST_ENTRIES, volumes.entriesInMemory() / SHARE));
         List<Volume> best = List.of();
+        int bestFrom = -1;
         long bestCost = Long.MAX_VALUE;
         for (int from = 0; from < all.size(); from++) {
             int longest = all.get(from).table() == null ? from : endOfRun(all, from, mostEntries, v -> !v.isFresh());
             long entries = all.get(from).entries();
             for (int last = from + 1; last < longest; last++) {
                 entries += all.get(last).entries();
-                if (entries / (last - from) <= bestCost) {
-                    bestCost = entries / (last - from);
+                long cost = entries / (last - from);
+                if (cost <= (from == bestFrom ? bestCost : bestCost - bestCost / 4)) {
+                    bestCost = cost;
+                    bestFrom = from;
                     best = List.copyOf(all.subList(from, last + 1));
                 }
             }

@@ -19,8 +19,8 @@ final class Screen implements AutoCloseable {
     /** How many lines are loaded together. */
     static final int BATCH = 128;
 
-    /** It then lets about 1% of new events through. */
-    private static final int BITS_EACH_WHEN_NEW = 13;
+    /** It then lets under 1% of new events through. */
+    private static final int BITS_EACH_WHEN_NEW = 16;
 
     private static final long LEAST_LINES = 512;
     private static final long SLICE_BYTES = 128 << 10;
@@ -68,7 +68,6 @@ final class Screen implements AutoCloseable {
         return memory.bytes();
     }
 
-    /** With 9 it lets 3% of new events through, and with 7, 7%. */
     boolean hasFewerBitsEach(int bits) {
         return entries * bits > memory.bytes() * Byte.SIZE;
     }

@@ -22,10 +22,10 @@ final class Screening implements AutoCloseable {
     /** The store's thread adds the tail to a new screen, so a longer one is left until it is sealed. */
     private static final int LONG_TAIL = 2_000_000;
     /** Up to here a growing store plans far ahead, since bits cost less than builds. */
-    private static final long SMALL_STORE_ENTRIES = 8_000_000;
+    private static final long SMALL_STORE_ENTRIES = 4_000_000;
 
     private static final long LARGE_STORE_ENTRIES = 50_000_000;
-    private static final int FIRST_SHARE = 5;
+    private static final int FIRST_SHARE = 4;
     private static final long ALL = Long.MIN_VALUE;
 
     /**
@@ -228,7 +228,7 @@ final class Screening implements AutoCloseable {
     }
 
     private static long growing(long entries) {
-        return Math.max(entries * 7 / 4, Math.min(4 * entries, SMALL_STORE_ENTRIES));
+        return Math.max(entries * 3 / 2, Math.min(4 * entries, SMALL_STORE_ENTRIES));
     }
 
     private Plan plan(long entries, BooleanSupplier cancelled) {
@@ -236,7 +236,7 @@ final class Screening implements AutoCloseable {
         List<Segment> wanted = segments(segment -> segment.key().afterIndex() >= after);
         // A store that is growing would soon wear out a screen that just fits it.
         boolean grows = afterIndex == ALL && entries > entriesAtBuild + entriesAtBuild / 2;
-        long expected = after != ALL ? 2 * entries / FIRST_SHARE : grows ? growing(entries) : entries;
+        long expected = after != ALL ? entries / FIRST_SHARE : grows ? growing(entries) : entries;
         entriesAtBuild = entries;
         nextHasWaited = false;
         return new Plan(
