@@ -70,7 +70,7 @@ MISTAKES = {
         ("Admission", "if (search != null) {", "if (false) {"),
     ],
     "the identity store takes a new leader's screen for complete": [
-        ("Finder", "Math.max(first, screening.unscreenedTables())", "first"),
+        ("Finder", "Math.max(first, screens.unscreenedTables())", "first"),
     ],
     "the identity store starts from files that follow a gap": [
         ("Recovered", "all.get(next).afterIndex() <= covered;", "(best == null || all.get(next).afterIndex() <= covered);"),

@@ -62,6 +62,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final OpenFiles files = new OpenFiles();
     private final Volumes volumes;
     private final SegmentWriter writer;
+    private final Screens screens;
     private final Screening screening;
     private final Finder finder;
     private final Forgetting forgetting;
@@ -84,10 +85,11 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         unloaded = recovered.volumes();
         volumes = new Volumes(unloaded, tail);
         writer = new SegmentWriter(folder, host.background, host.syncer);
-        screening = new Screening(volumes, tail);
-        finder = new Finder(volumes, screening, files, host.nanoTime);
+        screens = new Screens(volumes, tail);
+        screening = new Screening(screens, tail);
+        finder = new Finder(volumes, screens, screening, files, host.nanoTime);
         forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files);
-        upkeep = new Upkeep(volumes, screening, writer, host.background, forgetting::retire);
+        upkeep = new Upkeep(volumes, screens, writer, host.background, forgetting::retire);
         closedThrough = recovered.coveredThrough();
         openAfterIndex = closedThrough;
         holdings = forgetting.holdings();
@@ -155,7 +157,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     public void add(Fingerprints identities, long earliestS, long latestS) {
         requireOpen();
         if (!tail.isClaimed(identities)) {
-            screening.follow(identities);
+            screens.follow(identities);
         }
         if (tail.openCount() >= SEGMENT_ENTRIES && identities.size() > 0) {
             seal(null);
@@ -210,7 +212,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             return;
         }
         closedThrough = logIndex;
-        screening.generationEnded();
+        screens.generationEnded();
         tail.shrink();
         if (tail.openCount() > 0) {
             Segment.End end = new Segment.End(logIndex, keepThrough, logTimeS);
@@ -317,7 +319,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     /** On and off the heap, with a table that is being built, and without the operating system's cache of the files. */
     public long memoryBytes() {
-        return volumes.memoryBytes() + upkeep.memoryBytes() + screening.memoryBytes() + tail.memoryBytes();
+        return volumes.memoryBytes() + upkeep.memoryBytes() + screens.memoryBytes() + tail.memoryBytes();
     }
 
     /** Any thread may ask. */
@@ -337,7 +339,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
-            screening.close();
+            screens.close();
             writer.close();
             tail.close();
             upkeep.close();

@@ -25,6 +25,7 @@ final class Finder {
     private static final int AVERAGED_SEARCHES = 32;
 
     private final Volumes volumes;
+    private final Screens screens;
     private final Screening screening;
     private final OpenFiles files;
     private final LongSupplier nanoTime;
@@ -34,9 +35,10 @@ final class Finder {
 
     private long usualReadNanos;
 
-    Finder(Volumes volumes, Screening screening, OpenFiles files, LongSupplier nanoTime) {
+    Finder(Volumes volumes, Screens screens, Screening screening, OpenFiles files, LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
         this.volumes = volumes;
+        this.screens = screens;
         this.screening = screening;
         this.files = files;
     }
@@ -97,7 +99,7 @@ final class Finder {
         }
         Probes.Matches read =
                 (identity, table, place) -> search.add(tabled.get(table).at(place), identities, identity);
-        int screened = Math.max(first, screening.unscreenedTables());
+        int screened = Math.max(first, screens.unscreenedTables());
         probes.find(identities, places, suspects, volumes.tables(), screened, tabled.size(), read);
         if (screened > first) {
             int count = 0;

@@ -1,10 +1,10 @@
 package dev.switchyard.storage.identity;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -22,14 +22,10 @@ final class Upkeep {
     /** What a job has made: the store's thread either takes it into use, or frees it. */
     private record Result(Runnable adopt, Runnable free) {}
 
-    private interface Job {
-        void run(List<Result> results) throws IOException;
-    }
-
-    private record Running(CompletableFuture<Void> done, List<Result> results, long memoryBytes) {}
+    private record Running(CompletableFuture<Result> result, long memoryBytes) {}
 
     private final Volumes volumes;
-    private final Screening screening;
+    private final Screens screens;
     private final SegmentWriter writer;
     private final Executor background;
     private final Consumer<List<Path>> retire;
@@ -38,14 +34,9 @@ final class Upkeep {
     private boolean failing;
     private volatile boolean closed;
 
-    Upkeep(
-            Volumes volumes,
-            Screening screening,
-            SegmentWriter writer,
-            Executor background,
-            Consumer<List<Path>> retire) {
+    Upkeep(Volumes volumes, Screens screens, SegmentWriter writer, Executor background, Consumer<List<Path>> retire) {
         this.volumes = volumes;
-        this.screening = screening;
+        this.screens = screens;
         this.writer = writer;
         this.background = background;
         this.retire = retire;
@@ -71,17 +62,18 @@ final class Upkeep {
      */
     void finish() {
         Running job = running;
-        if (job == null || !job.done.isDone()) {
+        if (job == null || !job.result.isDone()) {
             return;
         }
         running = null;
-        job.results.forEach(result -> result.adopt.run());
-        Throwable failure = job.done.handle((done, thrown) -> thrown).join();
-        if (failure instanceof RuntimeException unexpected) {
+        Throwable failure = job.result.handle((result, thrown) -> thrown).join();
+        if (failure == null) {
+            job.result.join().adopt.run();
+        } else if (failure instanceof RuntimeException unexpected) {
             throw unexpected;
         } else if (failure instanceof Error error) {
             throw error;
-        } else if (failure != null && !failing) {
+        } else if (!failing) {
             LOG.warn("Cannot write an index of identities to {} yet: {}", writer.folder(), failure.toString());
         }
         failing = failure != null;
@@ -92,24 +84,21 @@ final class Upkeep {
         if (running != null) {
             return;
         }
-        Screening.Plan plan = screening.advance(() -> closed);
+        Screens.Plan plan = screens.advance(() -> closed);
         if (plan != null) {
-            start(results -> results.add(screen(plan)), plan.memoryBytes(), background);
+            start(() -> screen(plan), plan.memoryBytes(), background);
         } else if (due) {
             due = false;
             Rebuild rebuild = Rebuild.next(volumes, served, logs);
             if (rebuild != null) {
-                start(
-                        results -> results.add(replacing(rebuild.old(), List.of(rebuild.run(writer)))),
-                        rebuild.memoryBytes(),
-                        background);
+                start(() -> replacing(rebuild.old(), List.of(rebuild.run(writer))), rebuild.memoryBytes(), background);
             }
         }
     }
 
-    private Result screen(Screening.Plan plan) {
+    private Result screen(Screens.Plan plan) {
         Screen built = plan.build().get();
-        return new Result(() -> screening.done(plan, built), built::close);
+        return new Result(() -> screens.done(plan, built), built::close);
     }
 
     private Result replacing(List<Volume> old, List<Volume> rebuilt) {
@@ -122,7 +111,7 @@ final class Upkeep {
      * @param onDiskThrough the log index up to which they stay on disk
      */
     void startLoad(List<Volume> found, long onDiskThrough, Executor executor) {
-        start(results -> results.add(load(found, onDiskThrough)), 0, executor);
+        start(() -> load(found, onDiskThrough), 0, executor);
     }
 
     private Result load(List<Volume> found, long onDiskThrough) {
@@ -140,15 +129,14 @@ final class Upkeep {
         return old.isEmpty() ? new Result(() -> {}, () -> {}) : replacing(old, loaded);
     }
 
-    private void start(Job job, long memoryBytes, Executor executor) {
-        Running started = new Running(new CompletableFuture<>(), new ArrayList<>(), memoryBytes);
+    private void start(Callable<Result> job, long memoryBytes, Executor executor) {
+        Running started = new Running(new CompletableFuture<>(), memoryBytes);
         running = started;
         executor.execute(() -> {
             try {
-                job.run(started.results);
-                started.done.complete(null);
-            } catch (IOException | RuntimeException | Error e) {
-                started.done.completeExceptionally(e);
+                started.result.complete(job.call());
+            } catch (Exception | Error e) {
+                started.result.completeExceptionally(e);
             }
         });
     }
@@ -161,8 +149,10 @@ final class Upkeep {
         if (job == null) {
             volumes.close();
         } else {
-            var unused = job.done.whenComplete((done, failure) -> {
-                job.results.forEach(result -> result.free.run());
+            var unused = job.result.whenComplete((result, failure) -> {
+                if (failure == null) {
+                    result.free.run();
+                }
                 volumes.close();
             });
         }
