@@ -5,8 +5,9 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One kind of name in a reader's {@link Dictionary}, by number. */
@@ -106,7 +107,7 @@ public final class Names {
         Meters known = meters;
         if (known == null || known.bySeries.length < size) {
             known = known == null
-                    ? new Meters(new String[starts.length], new ConcurrentHashMap<>())
+                    ? new Meters(new String[starts.length], Collections.synchronizedMap(new HashMap<>()))
                     : new Meters(Arrays.copyOf(known.bySeries, starts.length), known.distinct);
             meters = known;
         }
