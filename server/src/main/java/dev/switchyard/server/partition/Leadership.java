@@ -41,7 +41,8 @@ final class Leadership implements CommitLine.Subscriber {
         this.node = node;
         Log log = new ReplicaLog(source.replica(), source.loop(), this::poll);
         leader = source.state().lead(partition, log, ThreadLocalRandom.current().nextLong());
-        feeders = new LaneFeeders(partition, source, new NodeFeedHost(partition, node.workers(), node.sender()));
+        feeders = new LaneFeeders(
+                partition, source, new NodeFeedHost(partition, node.workers(), node.sender(), leader::holdBack));
         backfills = new BackfillFeeder(partition, source, node, leader);
     }
 
@@ -121,6 +122,7 @@ final class Leadership implements CommitLine.Subscriber {
 
     private void follow(Cursors cursors, List<Commit> offered) {
         feeders.answered(cursors, offered);
+        leader.ownersCommitted(cursors.ownersS());
         leader.allowTrimBefore(Math.min(
                 cursors.settledS(), cursors.timeS() - node.link().retention().logS()));
         heldS = cursors.settledS() == 0 ? 0 : cursors.timeS() - cursors.settledS();
