@@ -72,7 +72,7 @@ final class Replays {
                                 requireLeading(partitions, order.partition);
                                 throw new RpcException(
                                         RpcException.Kind.FAILED,
-                                        "partition " + order.partition
+                                        "log " + order.partition
                                                 + " has backfilled events that are not adjustments yet; status shows if a version is stuck");
                             }
                             return Bytes.EMPTY;
@@ -90,7 +90,7 @@ final class Replays {
 
     private static void requireLeading(Partitions partitions, int partition) {
         if (!partitions.leads(partition)) {
-            throw new RpcException(RpcException.Kind.NOT_LEADER, "this node does not lead the partition");
+            throw new RpcException(RpcException.Kind.NOT_LEADER, "this node does not lead the log");
         }
     }
 
