@@ -232,11 +232,24 @@ public final class RowReader {
     /** Changes with the next row. */
     public RowState state() {
         if (unreadStateAt != READ) {
-            in.moveTo(unreadStateAt);
-            state.read(in);
+            long word = Decoder.fixedAt(array(), unreadStateAt)
+                    & (-1L >>> (Long.SIZE - (end() - unreadStateAt) * Byte.SIZE));
+            int countBits = Long.numberOfTrailingZeros(~word & HIGH_BITS) + 1;
+            long zigzag = varintOf(word >>> (countBits + Byte.SIZE));
+            state.setPlain(
+                    varintOf(word & ((1L << countBits) - 1)),
+                    (zigzag >>> 1) ^ -(zigzag & 1),
+                    (int) (word >>> countBits) & 0xFF);
             unreadStateAt = READ;
         }
         return state;
+    }
+
+    /** One that fills the low bytes of a word. It has no branch, since lengths vary from row to row. */
+    private static long varintOf(long word) {
+        long pairs = (word & 0x007F007F007F007FL) | ((word & 0x7F007F007F007F00L) >>> 1);
+        long fours = (pairs & 0x00003FFF00003FFFL) | ((pairs & 0x3FFF00003FFF0000L) >>> 2);
+        return (fours & 0x0FFFFFFFL) | ((fours & 0x0FFFFFFF00000000L) >>> 4);
     }
 
     public long count() {

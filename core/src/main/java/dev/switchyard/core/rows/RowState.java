@@ -28,6 +28,11 @@ public final class RowState {
         return reset(newCount, 0);
     }
 
+    void setPlain(long newCount, long unscaled, int scale) {
+        amount.set(unscaled, scale);
+        reset(newCount, 0);
+    }
+
     private RowState reset(long newCount, int newExtras) {
         count = newCount;
         withoutValue = amount.isAbsent() ? newCount : 0;

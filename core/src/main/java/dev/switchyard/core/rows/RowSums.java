@@ -1,5 +1,7 @@
 package dev.switchyard.core.rows;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -11,6 +13,7 @@ import java.util.Arrays;
  * never reads the numbers of a row that is its series' only one. Whatever is no plain, narrow sum goes to a table.
  */
 public final class RowSums {
+    private static final Hasher64 HASH = Hashing.komihash5_0(0x73756D73);
     private static final long MIX = 0x9E3779B97F4A7C15L;
     private static final int LEAST_ROW_BYTES = 4;
 
@@ -64,7 +67,7 @@ public final class RowSums {
         for (; slots[slot] != 0; slot = (slot + 1) & mask) {
             int entry = slots[slot] - 1;
             int other = start(entry);
-            if (Arrays.equals(bytes, start, start + length, bytes, other, other + seriesLength(entry))) {
+            if (seriesLength(entry) == length && isSame(bytes, start, other, length)) {
                 return entry;
             }
         }
@@ -76,19 +79,33 @@ public final class RowSums {
         return -1;
     }
 
+    /** Four words that overlap cover a usual series with no loop, whose end the processor would guess wrong. */
+    private static boolean fitsFourWords(int length) {
+        return length >= Long.BYTES && length <= 4 * Long.BYTES;
+    }
+
+    private static boolean isSame(byte[] bytes, int one, int other, int length) {
+        if (!fitsFourWords(length)) {
+            return Arrays.equals(bytes, one, one + length, bytes, other, other + length);
+        }
+        int last = length - Long.BYTES;
+        int second = Math.min(Long.BYTES, last);
+        int third = Math.min(2 * Long.BYTES, last);
+        return ((Decoder.fixedAt(bytes, one) ^ Decoder.fixedAt(bytes, other))
+                        | (Decoder.fixedAt(bytes, one + second) ^ Decoder.fixedAt(bytes, other + second))
+                        | (Decoder.fixedAt(bytes, one + third) ^ Decoder.fixedAt(bytes, other + third))
+                        | (Decoder.fixedAt(bytes, one + last) ^ Decoder.fixedAt(bytes, other + last)))
+                == 0;
+    }
+
     private static int hash(byte[] bytes, int start, int length) {
-        long hash = length;
-        if (length < Long.BYTES) {
-            for (int at = start; at < start + length; at++) {
-                hash = hash << Byte.SIZE | (bytes[at] & 0xFF);
-            }
-            return (int) mix(hash);
+        if (!fitsFourWords(length)) {
+            return (int) HASH.hashBytesToLong(bytes, start, length);
         }
-        int last = start + length - Long.BYTES;
-        for (int at = start; at < last; at += Long.BYTES) {
-            hash = mix(hash ^ Decoder.fixedAt(bytes, at));
-        }
-        return (int) mix(hash ^ Decoder.fixedAt(bytes, last));
+        int last = length - Long.BYTES;
+        long hash = Decoder.fixedAt(bytes, start) * MIX + Decoder.fixedAt(bytes, start + Math.min(Long.BYTES, last));
+        hash = mix(hash) + Decoder.fixedAt(bytes, start + Math.min(2 * Long.BYTES, last));
+        return (int) mix(mix(hash) + Decoder.fixedAt(bytes, start + last));
     }
 
     private static long mix(long word) {
