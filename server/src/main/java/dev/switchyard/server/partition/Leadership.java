@@ -29,6 +29,7 @@ final class Leadership implements CommitLine.Subscriber {
     private final BackfillFeeder backfills;
     private final Consumer<DamagedFileException> onDamage;
     private final LaneFeeders feeders;
+    private final Unanswered unanswered = new Unanswered();
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtMs = Long.MAX_VALUE;
     private volatile long heldS;
@@ -57,7 +58,11 @@ final class Leadership implements CommitLine.Subscriber {
         return leader.isPastBarrier();
     }
 
-    void submit(Bytes events, boolean backfill, Consumer<Verdicts> reply) {
+    void submit(Bytes events, boolean backfill, Consumer<Verdicts> sender) {
+        Consumer<Verdicts> reply = unanswered.admit(sender);
+        if (reply == null) {
+            return;
+        }
         long realTimeMs = node.timeline().guessRealTimeMs();
         judge(
                 () -> backfill
@@ -81,6 +86,12 @@ final class Leadership implements CommitLine.Subscriber {
 
     private @Nullable Deferred resume(Deferred run) {
         return leader.resume(run, node.timeline().guessRealTimeMs(), Loop.nowMs());
+    }
+
+    /** Takes no more runs until the handover has ended, and completes once those that it has are answered. */
+    CompletableFuture<Void> drain(CompletableFuture<?> handover) {
+        var unused = handover.whenCompleteAsync((done, failure) -> unanswered.reopen(), source.loop());
+        return unanswered.drain();
     }
 
     void whenRecorded(CompletableFuture<Void> recorded) {
