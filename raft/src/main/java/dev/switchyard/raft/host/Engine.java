@@ -288,7 +288,7 @@ final class Engine implements AutoCloseable {
 
     private List<LogEntryProto> readUncached(long from, long to, int maxBytes) throws IOException {
         try {
-            return stored.read(from, Math.min(to, log.getFlushIndex()), maxBytes);
+            return stored.read(requirePosition(from), Math.min(to, log.getFlushIndex()), maxBytes);
         } catch (LogFile.DamagedException e) {
             LogArchive.Filed filed = stored.archive().find(from);
             if (filed != null) {

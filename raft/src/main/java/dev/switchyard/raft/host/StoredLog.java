@@ -1,5 +1,7 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.raft.store.ReadOffsets;
+import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Replica;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param passed the snapshot, if any, and the bookmarks up to the one that the machine goes on from
  */
-record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List<Bookmark> passed, LogIndex index) {
+record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List<Bookmark> passed, LogIndex index, ReadOffsets offsets) {
     /** The machine must have been restored from the snapshot. */
     static StoredLog open(ReplicaFolder folder, Snapshots snapshots, MachineDriver driver) throws IOException {
         Disk.createFolder(folder.segments());
@@ -47,7 +49,7 @@ record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List
             long next = (last == null ? before : last.index()) + 1;
             // A log that was cut, or is older than the bookmark, must be filled by a leader from further back.
             if (usable.isEmpty() || usable.get(usable.size() - 1).last().equals(index.positionOf(chosen))) {
-                StoredLog log = new StoredLog(recent, archive, bookmarks, passed(snapshots.latest(), usable), index);
+                StoredLog log = new StoredLog(recent, archive, bookmarks, passed(snapshots.latest(), usable), index, new ReadOffsets());
                 folder.prepare(log.start());
                 return log;
             }
@@ -72,7 +74,7 @@ record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List
     }
 
     /** Reads from one file: at least one entry, or none if no file has that index. */
-    List<LogEntryProto> read(long from, long to, int maxBytes) throws IOException {
+    List<LogEntryProto> read(Position from, long to, int maxBytes) throws IOException {
         try {
             List<LogEntryProto> entries = readOnce(from, to, maxBytes);
             return entries.isEmpty() ? readOnce(from, to, maxBytes) : entries;
@@ -82,8 +84,9 @@ record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List
     }
 
     /** It can miss a file that is just being closed or archived. */
-    private List<LogEntryProto> readOnce(long from, long to, int maxBytes) throws IOException {
-        LogArchive.Filed filed = archive.find(from);
-        return filed == null ? recent.read(from, to, maxBytes) : filed.file().read(from, to, maxBytes);
+    private List<LogEntryProto> readOnce(Position from, long to, int maxBytes) throws IOException {
+        LogArchive.Filed filed = archive.find(from.index());
+        LogFile file = filed == null ? recent.find(from.index()) : filed.file();
+        return file == null ? List.of() : file.read(from, to, maxBytes, offsets);
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchyard.raft.store;
 
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,12 +28,17 @@ public record LogFile(Path path, long first, long last) {
     }
 
     /** About that many bytes of entries, and at least one unless the open file ends first. */
-    public List<LogEntryProto> read(long from, long to, int maxBytes) throws IOException {
+    public List<LogEntryProto> read(Position from, long to, int maxBytes, ReadOffsets offsets) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
         try (SegmentReader reader = new SegmentReader(path)) {
-            reader.skip(from - first);
+            Long offset = offsets.find(this, from);
+            if (offset == null) {
+                reader.skip(from.index() - first);
+            } else {
+                reader.seek(offset);
+            }
             long bytes = 0;
-            for (long index = from; index <= Math.min(to, last) && (entries.isEmpty() || bytes < maxBytes); index++) {
+            for (long index = from.index(); index <= Math.min(to, last) && (entries.isEmpty() || bytes < maxBytes); index++) {
                 LogEntryProto entry = reader.next();
                 if (entry == null && last == OPEN) {
                     break;
@@ -42,6 +48,10 @@ public record LogFile(Path path, long first, long last) {
                 }
                 entries.add(entry);
                 bytes += entry.getSerializedSize();
+            }
+            if (!entries.isEmpty()) {
+                Position next = new Position(entries.get(0).getTerm(), from.index() + entries.size());
+                offsets.note(this, next, reader.goodBytes());
             }
         }
         return entries;

@@ -12,7 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,14 +103,8 @@ public record LogFolder(Path path) {
         Disk.sync(path);
     }
 
-    /** Reads from one file: at least one entry, or none if no file has that index. */
-    public List<LogEntryProto> read(long from, long to, int maxBytes) throws IOException {
-        for (LogFile segment : segments()) {
-            if (segment.holds(from)) {
-                return segment.read(from, to, maxBytes);
-            }
-        }
-        return List.of();
+    public @Nullable LogFile find(long index) throws IOException {
+        return segments().stream().filter(file -> file.holds(index)).findFirst().orElse(null);
     }
 
     public List<LogFile> segments() throws IOException {

@@ -4,13 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.raft.message.Wire;
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.IntFunction;
@@ -28,14 +25,21 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentReader implements AutoCloseable {
     private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
 
+    private final DirectInput file;
     private final DataInputStream input;
     private final boolean headed;
     private long goodBytes;
     private byte[] lent = new byte[0];
 
-    public SegmentReader(Path file) throws IOException {
-        input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
-        headed = Arrays.equals(input.readNBytes(HEADER.length), HEADER);
+    public SegmentReader(Path path) throws IOException {
+        file = new DirectInput(path);
+        input = new DataInputStream(file);
+        try {
+            headed = Arrays.equals(input.readNBytes(HEADER.length), HEADER);
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
         goodBytes = HEADER.length;
     }
 
@@ -84,7 +88,7 @@ public final class SegmentReader implements AutoCloseable {
             if (input.readInt() != (int) crc.getValue()) {
                 return null;
             }
-            goodBytes += prefix.size() + length + Integer.BYTES;
+            goodBytes = file.position();
             CodedInputStream aliasing =
                     UnsafeByteOperations.unsafeWrap(entry, 0, length).newCodedInput();
             aliasing.enableAliasing(true);
@@ -98,11 +102,17 @@ public final class SegmentReader implements AutoCloseable {
     public void skip(long entries) throws IOException {
         try {
             for (long i = 0; i < entries; i++) {
-                input.skipNBytes((long) nextLength() + Integer.BYTES);
+                int length = nextLength();
+                file.seek(file.position() + length + Integer.BYTES);
             }
         } catch (EOFException | InvalidProtocolBufferException torn) {
-            input.transferTo(OutputStream.nullOutputStream());
+            file.seek(Integer.MAX_VALUE);
         }
+    }
+
+    /** @param offset where an entry begins */
+    void seek(long offset) {
+        file.seek(offset);
     }
 
     private int nextLength() throws IOException {
@@ -110,7 +120,7 @@ public final class SegmentReader implements AutoCloseable {
         return length < 0 || length > LogFile.MAX_STORED_ENTRY_BYTES ? 0 : length;
     }
 
-    /** Where the last entry that {@link #next} returned ends, if none was skipped. */
+    /** Where the last entry that {@link #next} returned ends. */
     long goodBytes() {
         return goodBytes;
     }

@@ -1,6 +1,7 @@
 package dev.switchyard.raft.store;
 
-import com.sun.nio.file.ExtendedOpenOption;
+import static dev.switchyard.raft.store.DirectFiles.BLOCK_BYTES;
+
 import dev.switchyard.raft.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,12 +15,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the files that {@link SegmentReader} reads, one after another. It writes whole blocks, past the page cache
- * where the file system allows it: few entries are ever read back, and finding and clearing pages for them would cost
- * more than the write and the sync together.
+ * Writes the files that {@link SegmentReader} reads, one after another.
  */
 final class SegmentWriter implements AutoCloseable {
-    private static final int BLOCK_BYTES = 4096;
     private static final int FIRST_BUFFER_BYTES = 64 << 10;
     private static final int ENOUGH_FOR_A_WRITE_BYTES = 512 << 10;
     private static final int FRAME_BYTES = 5 + Integer.BYTES;
@@ -103,24 +101,13 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     private void begin(long index) throws IOException {
-        file = open(Files.createFile(folder.resolve(LogFolder.openName(index))));
+        file = DirectFiles.open(Files.createFile(folder.resolve(LogFolder.openName(index))), StandardOpenOption.WRITE);
         // Syncing a file does not make its name durable.
         Disk.sync(folder);
         first = index;
         next = index;
         bufferStart = 0;
         buffer.clear().put(SegmentReader.header());
-    }
-
-    private static FileChannel open(Path path) throws IOException {
-        try {
-            if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
-                return FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
-            }
-        } catch (IOException | UnsupportedOperationException noDirectWrites) {
-            // If the file system has any other trouble, the next call meets it too.
-        }
-        return FileChannel.open(path, StandardOpenOption.WRITE);
     }
 
     private void makeRoom(int bytes) throws IOException {

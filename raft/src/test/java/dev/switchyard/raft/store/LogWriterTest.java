@@ -28,6 +28,8 @@ class LogWriterTest {
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final List<LogEntryProto> model = new ArrayList<>();
 
+    private final ReadOffsets offsets = new ReadOffsets();
+
     private LogWriter writer() {
         return new LogWriter("test-log", new LogFolder(path), 300_000, failures::add);
     }
@@ -47,9 +49,21 @@ class LogWriterTest {
     private List<LogEntryProto> stored() throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
         for (LogFile file : new LogFolder(path).segments()) {
-            List<LogEntryProto> inFile = file.read(file.first(), file.last(), Integer.MAX_VALUE);
+            List<LogEntryProto> inFile = inSteps(file);
             assertThat(inFile.stream().map(LogEntryProto::getTerm).distinct()).hasSizeLessThan(2);
             entries.addAll(inFile);
+        }
+        return entries;
+    }
+
+    /** Each step is read from where the last ended, and again from the start of the file. */
+    private List<LogEntryProto> inSteps(LogFile file) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        for (long next = file.first(); file.holds(next) && next < model.size(); next = file.first() + entries.size()) {
+            Position from = new Position(model.get((int) next).getTerm(), next);
+            List<LogEntryProto> step = file.read(from, file.last(), 20_000, offsets);
+            assertThat(step).isNotEmpty().isEqualTo(file.read(from, file.last(), 20_000, new ReadOffsets()));
+            entries.addAll(step);
         }
         return entries;
     }
@@ -98,7 +112,7 @@ class LogWriterTest {
     }
 
     @Test
-    void readsThroughThePageCacheSeeEachDurableEntryWhileTheNextIsWritten() throws IOException {
+    void readsSeeEachDurableEntryWhileTheNextIsWritten() throws IOException {
         try (LogWriter writer = writer()) {
             CompletableFuture<Void> durable = append(writer, 1, 700);
             LogFile open = new LogFile(path.resolve(LogFolder.openName(0)), 0, LogFile.OPEN);
@@ -106,7 +120,7 @@ class LogWriterTest {
                 durable.join();
                 durable = append(writer, 1, 700);
                 do {
-                    assertThat(open.read(index, index, 1)).containsExactly(model.get(index));
+                    assertThat(open.read(new Position(1, index), index, 1, offsets)).containsExactly(model.get(index));
                 } while (!durable.isDone());
             }
         }
