@@ -4,6 +4,7 @@ import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica's log drives. Calls come one at a time. A call that throws stops the process. */
@@ -69,6 +70,16 @@ public interface ReplicatedMachine {
 
     /** True once this replica leads and can append; false when that ends. It may still believe so when deposed. */
     void leading(boolean leading);
+
+    /**
+     * Comes before a planned handover, and must not block. The handover waits a moment for the result, so that the machine
+     * can finish what it has appended and begin nothing new.
+     *
+     * @param handover completes when the attempt has ended, in whatever way
+     */
+    default CompletableFuture<Void> drain(CompletableFuture<?> handover) {
+        return CompletableFuture.completedFuture(null);
+    }
 
     /** The last call. If {@code removed}, the replica has left its group or is being rebuilt: delete what it stored. */
     void close(boolean removed);

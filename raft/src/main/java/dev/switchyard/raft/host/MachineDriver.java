@@ -7,12 +7,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a {@link ReplicatedMachine} one call at a time, and stops the process if a call throws. */
 final class MachineDriver {
+    /** A beat and a commit. A leader that needs longer is better replaced at once. */
+    private static final long MOST_DRAIN_MS = 250;
+
     private final RatisReplica replica;
     private final ReentrantLock calls = new ReentrantLock(true);
     private @Nullable ReplicatedMachine machine;
@@ -73,6 +79,15 @@ final class MachineDriver {
 
     void apply(long index, Bytes entry, Bytes hint) {
         call(target -> target.apply(index, entry, hint));
+    }
+
+    /** Blocks for a moment. The transfer begins once the machine has drained, or has had its time to. */
+    CompletableFuture<Void> drainFor(Supplier<CompletableFuture<Void>> transfer) {
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        CompletableFuture<Boolean> drained = new CompletableFuture<>();
+        call(target -> target.drain(ended).whenComplete((done, closed) -> drained.complete(true)));
+        drained.completeOnTimeout(false, MOST_DRAIN_MS, TimeUnit.MILLISECONDS).join();
+        return HostContext.attempt(transfer::get).whenComplete((done, failure) -> ended.complete(null));
     }
 
     /** Tells the machine of any change of leadership, so that it never applies a successor's entry as a leader. */

@@ -81,7 +81,7 @@ record Mover(Engine engine, List<String> nodes) {
                         && prepared.stream().map(Report::replica).anyMatch(id::equals))
                 .findFirst()
                 .orElseThrow(() -> new RpcException(Kind.FAILED, "no replica that stays can lead yet"));
-        engine.handOver(successor).join();
+        engine.replica().handOverDrained(engine, successor);
         var move = new Peers.Move(engine.replica().group(), nodes);
         engine.replica()
                 .host()

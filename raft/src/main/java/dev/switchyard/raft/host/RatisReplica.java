@@ -277,6 +277,11 @@ final class RatisReplica {
                 && !running().inbound().wasEverLed();
     }
 
+    /** A planned handover. It blocks until the outcome is known. */
+    void handOverDrained(Engine leader, ReplicaId successor) {
+        driver.drainFor(() -> leader.handOver(successor)).join();
+    }
+
     Engine running() {
         Engine running = engine;
         if (running == null) {

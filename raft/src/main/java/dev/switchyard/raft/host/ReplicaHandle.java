@@ -111,7 +111,7 @@ final class ReplicaHandle implements Replica {
         return replica.host().runInBackground(() -> {
             Engine engine = leader();
             if (!node.equals(replica.host().node())) {
-                engine.handOver(answeringFollower(engine, node)).join();
+                replica.handOverDrained(engine, answeringFollower(engine, node));
             }
         });
     }

@@ -1,7 +1,5 @@
 package dev.switchyard.raft.host;
 
-import dev.switchyard.raft.store.ReadOffsets;
-import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Replica;
@@ -10,8 +8,10 @@ import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.store.Bookmarks;
 import dev.switchyard.raft.store.Bookmarks.Bookmark;
 import dev.switchyard.raft.store.LogArchive;
+import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.raft.store.LogFolder;
 import dev.switchyard.raft.store.LogIndex;
+import dev.switchyard.raft.store.ReadOffsets;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
 import java.io.IOException;
@@ -27,7 +27,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param passed the snapshot, if any, and the bookmarks up to the one that the machine goes on from
  */
-record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List<Bookmark> passed, LogIndex index, ReadOffsets offsets) {
+record StoredLog(
+        LogFolder recent,
+        LogArchive archive,
+        Bookmarks bookmarks,
+        List<Bookmark> passed,
+        LogIndex index,
+        ReadOffsets offsets) {
     /** The machine must have been restored from the snapshot. */
     static StoredLog open(ReplicaFolder folder, Snapshots snapshots, MachineDriver driver) throws IOException {
         Disk.createFolder(folder.segments());
@@ -49,7 +55,8 @@ record StoredLog(LogFolder recent, LogArchive archive, Bookmarks bookmarks, List
             long next = (last == null ? before : last.index()) + 1;
             // A log that was cut, or is older than the bookmark, must be filled by a leader from further back.
             if (usable.isEmpty() || usable.get(usable.size() - 1).last().equals(index.positionOf(chosen))) {
-                StoredLog log = new StoredLog(recent, archive, bookmarks, passed(snapshots.latest(), usable), index, new ReadOffsets());
+                StoredLog log = new StoredLog(
+                        recent, archive, bookmarks, passed(snapshots.latest(), usable), index, new ReadOffsets());
                 folder.prepare(log.start());
                 return log;
             }

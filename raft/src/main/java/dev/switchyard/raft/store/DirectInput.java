@@ -26,7 +26,8 @@ final class DirectInput extends InputStream {
     DirectInput(Path path) throws IOException {
         file = DirectFiles.open(path, StandardOpenOption.READ);
         memory = PooledByteBufAllocator.DEFAULT.directBuffer(MOST_READ_BYTES + BLOCK_BYTES);
-        window = memory.nioBuffer(0, memory.capacity()).alignedSlice(BLOCK_BYTES).limit(0);
+        window =
+                memory.nioBuffer(0, memory.capacity()).alignedSlice(BLOCK_BYTES).limit(0);
     }
 
     long position() {

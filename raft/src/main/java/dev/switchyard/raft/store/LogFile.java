@@ -1,7 +1,7 @@
 package dev.switchyard.raft.store;
 
-import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.Replica;
+import dev.switchyard.raft.message.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,7 +38,9 @@ public record LogFile(Path path, long first, long last) {
                 reader.seek(offset);
             }
             long bytes = 0;
-            for (long index = from.index(); index <= Math.min(to, last) && (entries.isEmpty() || bytes < maxBytes); index++) {
+            for (long index = from.index();
+                    index <= Math.min(to, last) && (entries.isEmpty() || bytes < maxBytes);
+                    index++) {
                 LogEntryProto entry = reader.next();
                 if (entry == null && last == OPEN) {
                     break;

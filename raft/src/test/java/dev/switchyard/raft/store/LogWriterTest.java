@@ -120,7 +120,8 @@ class LogWriterTest {
                 durable.join();
                 durable = append(writer, 1, 700);
                 do {
-                    assertThat(open.read(new Position(1, index), index, 1, offsets)).containsExactly(model.get(index));
+                    assertThat(open.read(new Position(1, index), index, 1, offsets))
+                            .containsExactly(model.get(index));
                 } while (!durable.isDone());
             }
         }
