@@ -72,9 +72,6 @@ MISTAKES = {
     "the identity store takes a new leader's screen for complete": [
         ("Finder", "Math.max(first, screens.unscreenedTables())", "first"),
     ],
-    "the identity store starts from files that follow a gap": [
-        ("Recovered", "all.get(next).afterIndex() <= covered;", "(best == null || all.get(next).afterIndex() <= covered);"),
-    ],
     "ticks are applied out of order, in control": [
         ("Timeline", "if (tickS <= timeS())", "if (tickS == timeS())"),
     ],

@@ -117,7 +117,7 @@ public class StoreCost {
                 store.add(FRESH, 1, 1);
                 while (!TASKS.isEmpty()) TASKS.remove().run();
             }
-            for (String stage : List.of("no screen", "its first screen", "its second screen")) {
+            for (int stage = 0; stage < 7; stage++) { // What is built in the background is held back until a stage ends.
                 long first = next, longest = 0, judging = 0;
                 for (int entry = 0; entry < 20; entry++) {
                     makeEntry(4 * perGeneration);
@@ -129,7 +129,7 @@ public class StoreCost {
                 }
                 long t0 = cpu();
                 while (!TASKS.isEmpty()) TASKS.remove().run();
-                System.out.printf("a new leader with %s: %d ns, longest entry %d ms, then builds for %d ms%n", stage, 2 * judging / (next - first), longest / 1_000_000, (cpu() - t0) / 1_000_000);
+                System.out.printf("a new leader: %d ns, longest entry %d ms, then builds for %d ms%n", 2 * judging / (next - first), longest / 1_000_000, (cpu() - t0) / 1_000_000);
             }
         }
         store.close();

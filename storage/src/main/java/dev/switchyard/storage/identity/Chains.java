@@ -33,6 +33,7 @@ final class Chains implements AutoCloseable {
     private int capacity;
     private long first;
     private long end;
+    private long mostOfLate;
 
     /** Adds the whole tail to the screen, and links it. */
     Chains(Screen screen, Tail tail) {
@@ -71,6 +72,7 @@ final class Chains implements AutoCloseable {
                 resize(end - first + more);
             }
         }
+        mostOfLate = Math.max(mostOfLate, end - first + more);
         mark(tail.end());
     }
 
@@ -80,12 +82,13 @@ final class Chains implements AutoCloseable {
         }
     }
 
-    /** Call it when the tail is at its longest. */
+    /** Gives back the room that it has not needed since the last call. */
     void shrink() {
         reserve(0);
-        if (capacity > Math.max(LEAST_LINKS, 4 * (end - first))) {
-            resize(end - first);
+        if (capacity > Math.max(LEAST_LINKS, 4 * mostOfLate)) {
+            resize(mostOfLate);
         }
+        mostOfLate = 0;
     }
 
     private void resize(long links) {

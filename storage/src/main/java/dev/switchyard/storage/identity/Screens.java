@@ -24,8 +24,8 @@ final class Screens implements AutoCloseable {
     /** Up to here a growing store plans far ahead, since bits cost less than builds. */
     private static final long SMALL_STORE_ENTRIES = 4_000_000;
 
-    /** A smaller store builds a complete screen within a second. */
-    private static final long LARGE_STORE_ENTRIES = 50_000_000;
+    /** A smaller store builds a complete screen in a moment. */
+    private static final long LARGE_STORE_ENTRIES = 10_000_000;
 
     private static final int FIRST_SHARE = 4;
     private static final long ALL = Long.MIN_VALUE;
@@ -151,6 +151,11 @@ final class Screens implements AutoCloseable {
             use(behind.screen, behind.plan.afterIndex);
         }
         return null;
+    }
+
+    /** Whether a new leader's next screen waits for a shorter tail, which it cannot afford to. */
+    boolean awaitsSeal() {
+        return next != null && afterIndex != ALL && tail.openCount() > LONG_TAIL / 2;
     }
 
     private boolean isDue(long entries) {

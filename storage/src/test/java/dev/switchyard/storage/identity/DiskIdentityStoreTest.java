@@ -358,6 +358,32 @@ class DiskIdentityStoreTest {
         }
     }
 
+    @Test
+    void aNewLeaderOfALargeStoreFindsOldAndNewIdentitiesWithEachOfItsScreens() throws IOException {
+        Queue<Runnable> background = new ArrayDeque<>();
+        SplittableRandom random = new SplittableRandom(6);
+        Fingerprints sample = new Fingerprints();
+        Fingerprints batch = new Fingerprints();
+        try (DiskIdentityStore store = DiskIdentityStore.open(root.resolve("cache"), null, -1, host(background::add))) {
+            for (int entry = 1; entry <= 120; entry++) {
+                batch.clear();
+                IntStream.range(0, 100_000).forEach(i -> batch.add(random.nextLong(), random.nextLong()));
+                if (entry > 110) {
+                    assertThat(claim(store, sample)).isEqualTo(sample.size());
+                    assertThat(claim(store, batch)).isZero();
+                }
+                sample.add(batch.high(entry), batch.low(entry));
+                store.add(batch, 0, 0);
+                if (entry <= 90 && entry % 10 == 0) {
+                    store.closeGeneration(entry, 1000, 0);
+                }
+                while (!background.isEmpty()) {
+                    background.remove().run();
+                }
+            }
+        }
+    }
+
     /** Returns how many were found. */
     private static long claim(DiskIdentityStore store, Fingerprints identities) {
         boolean[] wanted = new boolean[identities.size()];
