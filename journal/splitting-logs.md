@@ -65,7 +65,6 @@ client waited for ever.
 ## Limits
 
 - Logs never merge, so a cluster that shrinks keeps them.
-- `spread` and the number of ledger shards stay as founded. A tenant of a cluster that began with three logs stays in one log,
-  and one ledger group serves all of them.
+- The number of ledger shards stays as founded. So did `spread`, until it was [made to grow](tenant-spread.md#a-spread-that-grows).
 - Between doublings, some nodes lead no log: with five nodes there are still three.
 - The events of a new log wait for its first election.

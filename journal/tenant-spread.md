@@ -40,3 +40,23 @@ expects to grow, gets 4.
 Runs on different VMs gave 1.54 without spreading against 1.93 to 2.27 with it, and later 1.62 against 2.58, and the
 default was changed on that evidence. Nearly all of the difference was the VMs. On one VM it is 2 to 6%, which is close to
 the noise, so this is a weak preference.
+
+## A spread that grows
+
+[On separate machines](growth-measured.md), a cluster grown from 3 to 48 held less than one founded with 48. Its spread had stayed 1. Among 40,000 Zipf tenants the largest sends 9% of
+all events, so by arithmetic its log then carries 5.2 times the mean, against 2.0 with four ways.
+
+| Option | Verdict, by reasoning |
+| --- | --- |
+| Raise the spread in an epoch | An identity would move to a log that has never seen it, and a resend would count twice. |
+| Four logs from the start | The cost above, for every small cluster, which gains nothing. |
+| Four partitions from the start, which lie in one log | Chosen. An identity's partition never changes, and a split already passes identities on. |
+
+With three founders a tenant's partitions are 12 apart. A log is the partition modulo the number of logs, so they share one of 3, 6 or 12 logs, and lie in two of 24 and four
+of 48: just what founders of those sizes get. While they share a log, the id is not hashed, so a small cluster routes with the instructions that it did, and two remainders more.
+
+`GrowthTest` takes real processes through a split that spreads every tenant, with resends and a kill. A cluster of an earlier release keeps its spread.
+
+**What else a grown cluster lacks.** Against simulated nodes, clusters grown to 12 and 48 end with replicas and leaders as even as founded ones, and with control and the
+ledger on different nodes. Between doublings some nodes still lead nothing, and the ledger keeps one shard. That is also the founders' default up to 200 logs, and three
+founders can grow to 192.
