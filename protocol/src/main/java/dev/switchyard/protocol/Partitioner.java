@@ -53,7 +53,7 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
 
     /** For a caller that knows the bucket already. */
     public int log(int bucket, int shift) {
-        return (bucket + shift) % partitions % logs;
+        return (bucket % partitions + shift) % logs;
     }
 
     /** How far the event's id moves it from its tenant's first partition. */
@@ -67,7 +67,7 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
      * @param id as {@link EventFormat} spells it, without its length
      */
     public int shift(byte[] id, int offset, int length) {
-        if (spread == 1 || (stride % logs == 0 && partitions % logs == 0)) {
+        if (spread == 1 || stride % logs == 0) {
             return 0;
         }
         long idHash = HASH.hashBytesToLong(id, offset, length);

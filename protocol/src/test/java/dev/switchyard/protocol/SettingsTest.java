@@ -71,6 +71,14 @@ class SettingsTest {
     }
 
     @Test
+    void aTenantsWaysShareALogAlsoIfTheLogsDoNotDivideThePartitions() {
+        Partitioner partitioner =
+                settings(3).withPartitions(200).withSpreadThatGrows().partitioner();
+        assertThat(IntStream.range(0, 4).map(way -> partitioner.log(199, way * partitioner.stride())))
+                .containsOnly(199 % 3);
+    }
+
+    @Test
     void aSplitLeavesAnIdentityInItsLogOrInTheOneThatInheritsFromIt() {
         for (int founded = 3; founded <= 50; founded++) {
             for (int logs = founded; logs < 64 * founded; logs *= 2) {
