@@ -9,7 +9,7 @@ import java.util.function.DoubleSupplier;
  */
 final class SnapshotSchedule {
     private static final long LEAST_BYTES = 32L << 20;
-    private static final long MOST_REPLAYED_BYTES = 256L << 20;
+    private static final long MOST_REPLAYED_BYTES = 128L << 20;
     private static final long MOST_BYTES = 512L << 20;
     /** Even the smallest entry takes as long to replay as this many bytes of rows. A sharded ledger's root has only those. */
     private static final int LEAST_ENTRY_BYTES = 32 << 10;

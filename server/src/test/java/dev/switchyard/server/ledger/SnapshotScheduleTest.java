@@ -13,9 +13,9 @@ class SnapshotScheduleTest {
     @CsvSource({
         "1, 1, 256, false, 138",
         "1, 0, 256, false, 78",
-        "100, 1, 1024, false, 213",
-        "100, 0, 1024, false, 108",
-        "4000, 1, 1024, false, 258",
+        "50, 1, 1024, false, 108",
+        "50, 0, 1024, false, 63",
+        "4000, 1, 1024, false, 138",
         "1, 0, 1024, true, 513",
         "1, 0, 1, false, 513",
         "1, 1, 1, false, 603"
