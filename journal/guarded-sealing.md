@@ -40,7 +40,8 @@ ingest was made cheaper. They rise as that falls, and with the weight of the job
 since readers' tables move on without waiting for the base. But both lanes commit the same events at the same ticks, and a
 good candidate commits the same bytes. So each tick's rows are hashed, the sums of the hashes are compared, and one table
 stands for both sides until they first differ. Only then does a window pay for a copy and for sorted comparisons. Equal
-sums of 64-bit hashes are taken for equal rows. The sketch with copies was not built.
+sums of 64-bit hashes are taken for equal rows. The sketch with copies was not built. The hash has since become
+[one of totals](shared-runs.md#comparisons), since two good versions need not commit the same bytes.
 
 ## Putting rows in place
 

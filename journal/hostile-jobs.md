@@ -33,8 +33,24 @@ node's: it refuses only what a table cannot take. A strict one would refuse comm
 replica that replayed one would then disagree with a replica that had it in its snapshot. A refused commit leaves the cursor
 where it was, so the worker makes it again. Both crash-looping folders then started, and reached exact totals.
 
-Not covered: well-formed rows in which the old race lost an addition, which need `patch --recompute`; and a malformed late
-amendment that the old release put in a snapshot before it read it.
+Not covered: well-formed rows in which the old race lost an addition, which need `patch --recompute`.
+
+## A malformed amendment in a snapshot
+
+Release 0.2 stored a waiting amendment unread. Its own classes showed that this can happen, and how rarely. The rows must be late for
+every window size, or it read them at once and died. Some cursor must also lag, and a snapshot must fall in between.
+`MalformedSnapshotTest` has a snapshot that it wrote. By then the cursor has passed the commit, the commit's other rows are in open
+windows, and nothing says which partition it came from. Replicas snapshot at different times, so another may have the commit only in its log.
+
+| Option (only the last was built) | Verdict |
+| --- | --- |
+| Call the snapshot damaged, and copy a peer's | If all three have it, all three drop sealed history. |
+| Leave the rows out, hold the window, and ask for `patch --recompute` | A replica that replays the log refuses the commit, so the two need different commits next, and one waits for ever. |
+| Find the partition from the rows' buckets | A tenant has up to four. |
+| **Take the lane's cursors back to before that tick, in every partition** | Chosen. Its waiting amendments are dropped and made again. Up to where a cursor had been, only amendments count. |
+
+A replica that meets such a commit in its log does the same, so both ask for the same commits. It needs the input log from that tick on. The test runs the
+ledger alone: no whole cluster has been started from such a folder.
 
 ## Deaths
 

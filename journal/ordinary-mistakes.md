@@ -35,7 +35,8 @@ so the delays below are rough. A bystander tenant sent 50 events a second, and i
 
 **The backlog.** I first wanted to hold `adjusted` back until the ledger had the adjustment, which would also cover `usage`.
 But a resend's `duplicate` would have to wait too, and a source that always backfills would then stop behind a stuck job.
-So readers that make invoices ask instead. `usage` does not, since each read would then depend on every log's leader.
+So readers that make invoices ask instead. `usage` asks too, but only the logs that can hold its tenant, and only for a reply that would say
+`sealed`. It answers 503, since "pending" after "sealed" would be a read that goes backward. One stuck backfill so refuses sealed spans to all of that log's tenants.
 
 **The spill.** Committing early would be simpler, but the log alone must decide what a commit covers. A patched build
 makes other rows, would commit at other ticks, and so would count events twice or never.
@@ -69,10 +70,25 @@ I only reasoned about the other designs:
 
 A name that is held back gets no number, so it takes no room in the log, and its resend is judged again.
 
+## A limit on rows
+
+Dimensions and short names passed that limit, and only a job knows what rows an event makes. So the worker counts each tenant's new rows, and tells the
+log's leader when they pass 128 MiB between two flushes (`RowFloods`). The leader answers `unknown` to that tenant alone. Below 16 MiB in all, counting is one addition for each 32 KB of rows.
+
+[`flood-of-rows.py`](row-store/flood-of-rows.py) sends 15,000 events/s for 60 s, into eight meters by a URL of 1 KB. One run each, on a busy machine:
+
+| The tenant waits | Accepted, of 900,000 | The bystander's six windows, s late |
+| --- | --- | --- |
+| until the next flush | 690,509 | 15, 22, 32, 40, 46, 54 |
+| **until the ledger has that flush, or for 60 s** | 211,125 | 9.4, 0.1, 0.9, 1.1, 1.0, 3.0 |
+
+The first try failed because a worker that is sending a long commit computes nothing, and so reports nothing. The hold lapsed, and the next
+flood was in the log before the worker saw it. The first window is still late: a cold worker is slower than the flood. Counting commits on the node would
+need no word from the worker, but would learn of a flood only a whole flush later. It was not built.
+
 ## What remains
 
-- Rows that come from dimensions, from ever new tenants or from names of up to 128 bytes have no limit. 8 GB of dimensions in a
-  minute delayed all windows by over 90 s. Acks go on. After a flood of 20 s, the windows were exact 90 s later.
-- A sender that stays past the limit on long names falls behind. What then passes `lateness` is `too_late`, and needs a backfill.
+- Rows from ever new tenants have no limit. Many tenants that each stay under the limit can still delay all windows.
+- A sender that stays past either limit falls behind. What then passes `lateness` is `too_late`, and needs a backfill.
 - A job's late addition can still be lost if its window seals first, or if its worker restarts before the patch and the job does not do it again.
 - In PostgreSQL, `adjusted_totals.value` is null where a backfill merges into a `latest` or `distinct` row. `export` and `usage` have it.

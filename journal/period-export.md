@@ -7,11 +7,12 @@ and 60 minutes in Kolkata, and for 40,000 tenants with four meters it has 119 mi
 | --- | --- |
 | `usage` for each tenant | It covers one window size, and a distinct count cannot be added across sizes. Not built. |
 | Add up the JSON rows of each window | Built first. JSON has no members of a distinct meter and no time of a latest one, so it had to refuse those. |
-| Merge on a node | One long request that a failure starts again, with its memory in the node. Not built. |
-| **Fetch stored rows, with their window's adjustments added, and merge them in the command** | Chosen. It is the ledger's own merge, so every aggregate works. |
+| Merge all of it on a node | One long request that a failure starts again, with its memory in the node. Not built. |
+| Fetch each window's stored rows with its adjustments, and merge them in the command | Built second. It is the ledger's own merge, so every aggregate works, but every row travels twice. |
+| **The same, but the ledger adds up 64 windows at a time, and a request covers 256** | Chosen. |
 
-A restated maximum replaces the one of its own window and no other, which is why the node adds adjustments before the
-command merges windows. The command takes 256 buckets at a time through the whole period, and halves the range when its
+A restated maximum replaces the one of its own window and no other, so the node reads such a window by itself. All other
+adjustments can be added at any point. The command takes 256 buckets at a time through the whole period, and halves the range when its
 table passes a share of the heap. One bucket cannot be halved, so one tenant's distinct members must fit.
 
 744 restored hours of 40,000 tenants (`ledger-reads/MonthOfHours.java`), with `-Xmx256m`. The cluster ran on the same
@@ -22,10 +23,10 @@ table passes a share of the heap. One bucket cannot be halved, so one tenant's d
 | JSON, 8 ranges at once | 30 million | 12 | 25 s | 88 s |
 | stored rows, 4 at once | 119 million | 47 | 130 s | 56 s |
 | stored rows, 8 at once, from a node that streams its replies | 119 million | 55 | 70 s | 54 s |
+| sums from the ledger, 4 at once | 119 million | 28 | 13.9 s, 14.9 s | 7 s |
 
-Every sum of the second run was checked against the formula that made it, and the third gave the same file. The aim of a
-minute has not been shown: it needs a run on a quiet machine. A request for 10,000 rows took 20 to 29 ms, and there are
-11,904 of them, so the next step would be several windows in one request.
+Every sum of the second run was checked against the formula that made it, and the third gave the same file. All 160,000 counts and
+sums of the last two were checked too. The nodes spent 28 CPU-s on each, and the 11,904 requests became 48. The later of the two also had 60 empty minutes at its edges.
 
 ## One tenant
 

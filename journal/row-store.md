@@ -26,6 +26,8 @@ is sorted and cut into pages, so the tenant with 14 million meters pays for sort
 Runs never change. So a read takes a list of them and leaves the ledger's thread at once, a snapshot links the files, and dropping a
 version's buckets is a mask. The backlog that the ledger's thread used to tidy is gone. The chunks of an unfinished commit wait in files too.
 
+[A later change](shared-runs.md) groups a block once for all tables, and merges far less. The figures below are from before it.
+
 ## Results
 
 Three nodes with `-Xmx512m`, unless it says otherwise, on one busy 32-core machine, 150,000 events/s, windows of 10 s and 4 min. One run each.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""One tenant floods a dimension while a bystander's windows are timed: flood.py DIR SECONDS
+"""One tenant floods a dimension while a bystander's windows are timed: flood-of-rows.py DIR SECONDS
 
-Start the cluster with `up --windows 10s,4m --dir DIR`, after `flood.py meters > FILE` and with `--meters FILE` deployed.
+Start the cluster with `up --windows 10s,4m --dir DIR`. Deploy what `flood-of-rows.py meters` prints, and give it all buckets.
 """
 import collections, datetime, json, multiprocessing, sys, threading, time, urllib.error, urllib.request, uuid
 
