@@ -271,6 +271,17 @@ final class PartitionMachine implements ReplicatedMachine {
         });
     }
 
+    @Override
+    public CompletableFuture<Void> drain(CompletableFuture<?> handover) {
+        return CompletableFuture.completedFuture(handover)
+                .thenComposeAsync(
+                        ended -> {
+                            Leadership leading = leadership;
+                            return leading == null ? CompletableFuture.completedFuture(null) : leading.drain(ended);
+                        },
+                        loop);
+    }
+
     private LocalLog source(Open current) {
         return new LocalLog(partition, current.state, replica, loop, node.readers());
     }
