@@ -174,7 +174,7 @@ final class Screens implements AutoCloseable {
         List<Segment> wanted = segments(segment -> segment.key().afterIndex() >= after);
         // A store that is growing would soon wear out a screen that just fits it.
         boolean grows = afterIndex == ALL && entries > entriesAtBuild + entriesAtBuild / 2;
-        long expected = after != ALL ? entries / FIRST_SHARE : grows ? growing(entries) : entries;
+        long expected = after != ALL ? entries / FIRST_SHARE + tail.size() : grows ? growing(entries) : entries;
         entriesAtBuild = entries;
         nextHasWaited = false;
         return new Plan(
