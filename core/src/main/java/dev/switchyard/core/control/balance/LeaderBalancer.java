@@ -72,7 +72,7 @@ public final class LeaderBalancer {
         this.history = history;
         this.nowMs = nowMs;
         Map<GroupId, NodeReports.Lead> leads = census.leaders(nowMs);
-        workload = new Workload(roster, census, leads, nowMs);
+        workload = new Workload(roster, census, history, leads, nowMs);
         leaders = new Leaders(roster, census, leads, workload, nowMs);
         calm = isCalm(settings, logTimeS);
         failingOver = census.failingOver(roster, leads, FAILOVER_MS, nowMs);
@@ -175,12 +175,12 @@ public final class LeaderBalancer {
         }
         // The loss of a node with several shares would swamp its followers.
         double easyCpu = count > 2 * workload.logsPerNode() ? BUSY_CPU + NOISE_CPU : BUSY_CPU - NOISE_CPU;
-        double mostCpu = giver.slow() ? MOST_CPU : Math.max(easyCpu, mostCpuAfter(from));
+        double mostCpu = Math.max(easyCpu, mostCpuAfter(from));
         return leaders.chain(from, node -> leaders.count(node) + 1 < count, (node, work) -> {
-            boolean fits = workload.cpuWith(node, work) <= mostCpu || readTheSameCores(node, from);
+            double after = workload.cpuWith(node, work);
             // Once senders wait, a saturated giver's reading no longer shows how much it has to do.
-            boolean hasSpareTime = strain(node).cpu() < MOST_CPU && !isSpared(node);
-            return isReady(node) && (giver.slow() ? fits || hasSpareTime : fits && !isSpared(node));
+            boolean fits = (giver.slow() ? workload.cpuWith(node, 0) < MOST_CPU : after <= mostCpu) || readTheSameCores(node, from);
+            return isReady(node) && (isSpared(node) ? giver.slow() && after <= BUSY_CPU : fits);
         });
     }
 

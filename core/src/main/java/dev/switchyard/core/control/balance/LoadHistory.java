@@ -22,6 +22,11 @@ public final class LoadHistory {
     private static final double OVERWORKED_CPU = 0.75;
 
     private static final long OVERWORKED_MS = 30_000;
+    /** A node that has given up a replica takes none for evenness in this time. */
+    private static final long UNBURDENED_MS = 600_000;
+    /** A round's share in a node's lasting CPU, which so covers about 20 of them. */
+    private static final double NEWEST_SHARE = 0.05;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final Map<String, Past> nodes = new HashMap<>();
@@ -34,6 +39,8 @@ public final class LoadHistory {
         long tookMs = NEVER;
         long ledNothingMs = NEVER;
         boolean leadsALog;
+        double lastingCpu = Double.NaN;
+        long unburdenedMs = NEVER;
         long easyMs;
         long unrelievableMs;
 
@@ -50,6 +57,11 @@ public final class LoadHistory {
         roster.moves().values().forEach(copying::addAll);
         for (String node : roster.seats().keySet()) {
             Past past = of(node, nowMs);
+            if (census.up(node, nowMs) != null) {
+                double cpu = census.strain(node, nowMs).cpu();
+                past.lastingCpu =
+                        Double.isNaN(past.lastingCpu) ? cpu : past.lastingCpu + NEWEST_SHARE * (cpu - past.lastingCpu);
+            }
             past.leadsALog = census.leadsALog(node, nowMs);
             if (!past.leadsALog) {
                 past.ledNothingMs = nowMs;
@@ -58,6 +70,20 @@ public final class LoadHistory {
                 past.easyMs = nowMs;
             }
         }
+    }
+
+    /** Its mean over the last rounds; 0 if it has not spoken. */
+    double lastingCpu(String node, long nowMs) {
+        double cpu = of(node, nowMs).lastingCpu;
+        return Double.isNaN(cpu) ? 0 : cpu;
+    }
+
+    void unburdened(String node, long nowMs) {
+        of(node, nowMs).unburdenedMs = nowMs;
+    }
+
+    boolean wasUnburdened(String node, long nowMs) {
+        return nowMs - of(node, nowMs).unburdenedMs < UNBURDENED_MS;
     }
 
     /** Whether it has stayed very busy, although it had time to give its leaders away. */

@@ -35,6 +35,9 @@ public final class ReplicaBalancer {
     /** The gain must be worth copying a whole log. */
     private static final double LEAST_GAIN_CPU = 0.25;
 
+    private static final int NODES_FOR_EACH_UNBURDENING = 16;
+    private static final long QUIET_MS = 90_000;
+
     private final Roster roster;
     private final NodeReports census;
     private final LoadHistory history;
@@ -105,7 +108,7 @@ public final class ReplicaBalancer {
         if (calm) {
             int least = takers.stream()
                     .map(Member::name)
-                    .filter(node -> !isBusierThanMost(node))
+                    .filter(node -> !isSpared(node))
                     .mapToInt(this::loadOf)
                     .min()
                     .orElse(0);
@@ -157,7 +160,7 @@ public final class ReplicaBalancer {
             List<Member> others = others(group, from.name());
             int overlap = Placement.overlap(from, others);
             if ((overlap > 0 || loadOf(from.name()) > least + weight(group)) && movable(group, from.name())) {
-                search(group, others, to -> overlap > 0 || !isBusierThanMost(to))
+                search(group, others, to -> overlap > 0 || !isSpared(to))
                         .filter(to -> Placement.overlap(to, others) < overlap
                                 || (Placement.overlap(to, others) == overlap
                                         && loadOf(from.name()) > loadOf(to.name()) + weight(group)))
@@ -166,7 +169,11 @@ public final class ReplicaBalancer {
         }
     }
 
-    /** A machine that is busy with few replicas is slow, and may have just been relieved of some. */
+    /** A machine that is busy with few replicas is slow. */
+    private boolean isSpared(String node) {
+        return isBusierThanMost(node) || history.wasUnburdened(node, nowMs);
+    }
+
     private boolean isBusierThanMost(String node) {
         return census.strain(node, nowMs).urgentCpu()
                 > Math.max(LeaderBalancer.BUSY_CPU, usualCpu + LeaderBalancer.NOISE_CPU);
@@ -176,13 +183,16 @@ public final class ReplicaBalancer {
     private void unburden(List<GroupId> still) {
         List<String> overworked = load.keySet().stream()
                 .filter(node -> history.isOverworked(node, nowMs) && isBusierThanMost(node))
-                .sorted()
+                .sorted(Comparator.comparingDouble(node -> -history.lastingCpu(node, nowMs)))
                 .toList();
-        if (overworked.isEmpty() || !begun.isEmpty()) {
+        if (overworked.isEmpty() || !begun.isEmpty() || !roster.moves().isEmpty() || !isQuiet()) {
             return;
         }
-        Workload workload = new Workload(roster, census, leaders, nowMs);
+        Workload workload = new Workload(roster, census, history, leaders, nowMs);
         for (String from : overworked) {
+            if (begun.size() > takers.size() / NODES_FOR_EACH_UNBURDENING) {
+                return;
+            }
             double mostCpu = census.strain(from, nowMs).urgentCpu() - LEAST_GAIN_CPU;
             still.stream()
                     .filter(group -> roster.nodesOf(group).contains(from) && workload.holding(group) > 0)
@@ -204,7 +214,20 @@ public final class ReplicaBalancer {
         int overlap = Placement.overlap(roster.members(List.of(from)).get(0), others);
         search(group, others, hasSpareCpu)
                 .filter(to -> Placement.overlap(to, others) <= overlap)
-                .ifPresent(to -> begin(group, from, to));
+                .ifPresent(to -> {
+                    begin(group, from, to);
+                    history.unburdened(from, nowMs);
+                });
+    }
+
+    /** A copy would add to the troubles of a cluster that is overloaded, has just started, or recovers from a fault. */
+    private boolean isQuiet() {
+        long troubled = takers.stream()
+                .map(Member::name)
+                .filter(node -> census.upForMs(node, nowMs) < QUIET_MS || !census.allCurrent(node, nowMs))
+                .count();
+        return usualCpu < LeaderBalancer.BUSY_CPU + LeaderBalancer.NOISE_CPU
+                && troubled <= takers.size() / NODES_FOR_EACH_UNBURDENING;
     }
 
     private boolean movable(GroupId group, String from) {

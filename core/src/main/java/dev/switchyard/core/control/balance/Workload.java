@@ -22,6 +22,7 @@ final class Workload {
     private static final int NODES_FOR_CONTROL = 200;
 
     private final NodeReports census;
+    private final LoadHistory history;
     private final long nowMs;
     private final int nodes;
     private final int ledgers;
@@ -31,8 +32,9 @@ final class Workload {
     private final Map<String, Double> work = new HashMap<>();
     private final Map<String, Double> added = new HashMap<>();
 
-    Workload(Roster roster, NodeReports census, Map<GroupId, NodeReports.Lead> leaders, long nowMs) {
+    Workload(Roster roster, NodeReports census, LoadHistory history, Map<GroupId, NodeReports.Lead> leaders, long nowMs) {
         this.census = census;
+        this.history = history;
         this.nowMs = nowMs;
         nodes = roster.seats().size();
         long logs = roster.placement().keySet().stream()
@@ -79,7 +81,9 @@ final class Workload {
     /** The busy share of a node's machine with this much more work, and with what this round has given it. It may pass 1. */
     double cpuWith(String node, double more) {
         double measured = work.getOrDefault(node, 0.0) + SERVING_SENDERS * logsPerNode;
-        return census.strain(node, nowMs).cpu() * (1 + (added.getOrDefault(node, 0.0) + more) / measured);
+        double cpu = census.strain(node, nowMs).cpu();
+        // While senders wait for some other node, a busy one looks idle for a moment.
+        return (idle ? cpu : Math.max(cpu, history.lastingCpu(node, nowMs))) * (1 + (added.getOrDefault(node, 0.0) + more) / measured);
     }
 
     void move(String from, String to, double amount) {

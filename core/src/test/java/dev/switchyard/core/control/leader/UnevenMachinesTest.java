@@ -91,6 +91,24 @@ class UnevenMachinesTest {
     }
 
     @Test
+    void nodesThatStallsLeaveIdleNowAndThenAreGivenNothing() {
+        Rig rig = settled(9);
+        Map<GroupId, List<String>> placed = Map.copyOf(rig.replicas);
+        load = 0.9;
+        rig.run(40);
+        for (int stall = 0; stall < 20; stall++) {
+            load = 0.9;
+            slowness.clear();
+            rig.run(20);
+            load = 0.3;
+            slowness.put("n4", 3.3);
+            rig.run(10);
+        }
+        assertThat(rig.handovers).isEmpty();
+        assertThat(rig.replicas).isEqualTo(placed);
+    }
+
+    @Test
     void aShortBurstMovesNothing() {
         Rig rig = settled(3);
         load = 0.38;
@@ -134,7 +152,7 @@ class UnevenMachinesTest {
         slowness.put("n5", 2.8);
         rig.run(240);
         slowness.clear();
-        rig.run(240);
+        rig.run(600);
         assertThat(logsLedBy(rig, "n5")).hasSize(1);
         assertThat(rig.heldBy("n5")).hasSizeGreaterThanOrEqualTo(3);
     }
