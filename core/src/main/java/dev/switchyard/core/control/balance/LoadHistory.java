@@ -32,6 +32,7 @@ public final class LoadHistory {
     private final Map<String, Past> nodes = new HashMap<>();
 
     private long roundMs = NEVER;
+    private long troubledMs = NEVER;
 
     private static final class Past {
         final Rest rest = new Rest();
@@ -76,6 +77,12 @@ public final class LoadHistory {
     double lastingCpu(String node, long nowMs) {
         double cpu = of(node, nowMs).lastingCpu;
         return Double.isNaN(cpu) ? 0 : cpu;
+    }
+
+    /** Notes whether the cluster as a whole is well, and returns whether it has been for longer than a lull. */
+    boolean staysQuiet(boolean quiet, long nowMs) {
+        troubledMs = quiet ? troubledMs : nowMs;
+        return nowMs - troubledMs >= OVERWORKED_MS;
     }
 
     void unburdened(String node, long nowMs) {

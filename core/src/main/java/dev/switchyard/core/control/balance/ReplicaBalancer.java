@@ -36,7 +36,7 @@ public final class ReplicaBalancer {
     private static final double LEAST_GAIN_CPU = 0.25;
 
     private static final int NODES_FOR_EACH_UNBURDENING = 16;
-    private static final long QUIET_MS = 90_000;
+    private static final long QUIET_MS = 60_000;
 
     private final Roster roster;
     private final NodeReports census;
@@ -185,7 +185,7 @@ public final class ReplicaBalancer {
                 .filter(node -> history.isOverworked(node, nowMs) && isBusierThanMost(node))
                 .sorted(Comparator.comparingDouble(node -> -history.lastingCpu(node, nowMs)))
                 .toList();
-        if (overworked.isEmpty() || !begun.isEmpty() || !roster.moves().isEmpty() || !isQuiet()) {
+        if (!history.staysQuiet(isQuiet(), nowMs) || overworked.isEmpty() || !begun.isEmpty() || !roster.moves().isEmpty()) {
             return;
         }
         Workload workload = new Workload(roster, census, history, leaders, nowMs);
