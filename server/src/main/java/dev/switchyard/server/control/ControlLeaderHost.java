@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -197,7 +196,6 @@ final class ControlLeaderHost {
                 .putJson(leader.clockNews(Loops.nowMs()))
                 .putJson(leader.takeErrands(poll.node()))
                 .putJson(leader.fullNodes(Loops.nowMs()));
-        Optional.ofNullable(leader.heirships(poll.node())).ifPresent(out::putJson);
         poll.reply().complete(out.bytes());
     }
 

@@ -170,14 +170,10 @@ final class LocalReplicas {
         }
     }
 
-    void nameHeir(Set<GroupId> groups) {
-        replicas().forEach((group, replica) -> replica.setHeir(groups.contains(group)));
-    }
-
     /** The log tells such a change of leader from an election. */
-    private static CompletableFuture<Void> handOver(Replica replica, GroupId group, String heir) {
-        LOG.info("Handing {} over to {}", group, heir);
-        return replica.handOver(heir);
+    private static CompletableFuture<Void> handOver(Replica replica, GroupId group, String node) {
+        LOG.info("Handing {} over to {}", group, node);
+        return replica.handOver(node);
     }
 
     Outcome declareCurrent(Command.DeclareCurrent command) {

@@ -162,9 +162,6 @@ final class Poller implements AutoCloseable {
             poll(address);
             steward.run(List.of(in.getJson(ReplicaInstruction[].class)));
             fullNodes = Set.of(in.getJson(String[].class));
-            if (in.hasMore()) {
-                steward.nameHeir(Set.of(in.getJson(GroupId[].class)));
-            }
         }
     }
 

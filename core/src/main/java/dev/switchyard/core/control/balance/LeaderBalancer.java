@@ -179,7 +179,8 @@ public final class LeaderBalancer {
         return leaders.chain(from, node -> leaders.count(node) + 1 < count, (node, work) -> {
             double after = workload.cpuWith(node, work);
             // Once senders wait, a saturated giver's reading no longer shows how much it has to do.
-            boolean fits = (giver.slow() ? workload.cpuWith(node, 0) < MOST_CPU : after <= mostCpu) || readTheSameCores(node, from);
+            boolean fits = (giver.slow() ? workload.cpuWith(node, 0) < MOST_CPU : after <= mostCpu)
+                    || readTheSameCores(node, from);
             return isReady(node) && (isSpared(node) ? giver.slow() && after <= BUSY_CPU : fits);
         });
     }

@@ -185,7 +185,10 @@ public final class ReplicaBalancer {
                 .filter(node -> history.isOverworked(node, nowMs) && isBusierThanMost(node))
                 .sorted(Comparator.comparingDouble(node -> -history.lastingCpu(node, nowMs)))
                 .toList();
-        if (!history.staysQuiet(isQuiet(), nowMs) || overworked.isEmpty() || !begun.isEmpty() || !roster.moves().isEmpty()) {
+        if (!history.staysQuiet(isQuiet(), nowMs)
+                || overworked.isEmpty()
+                || !begun.isEmpty()
+                || !roster.moves().isEmpty()) {
             return;
         }
         Workload workload = new Workload(roster, census, history, leaders, nowMs);

@@ -32,7 +32,12 @@ final class Workload {
     private final Map<String, Double> work = new HashMap<>();
     private final Map<String, Double> added = new HashMap<>();
 
-    Workload(Roster roster, NodeReports census, LoadHistory history, Map<GroupId, NodeReports.Lead> leaders, long nowMs) {
+    Workload(
+            Roster roster,
+            NodeReports census,
+            LoadHistory history,
+            Map<GroupId, NodeReports.Lead> leaders,
+            long nowMs) {
         this.census = census;
         this.history = history;
         this.nowMs = nowMs;
@@ -83,7 +88,8 @@ final class Workload {
         double measured = work.getOrDefault(node, 0.0) + SERVING_SENDERS * logsPerNode;
         double cpu = census.strain(node, nowMs).cpu();
         // While senders wait for some other node, a busy one looks idle for a moment.
-        return (idle ? cpu : Math.max(cpu, history.lastingCpu(node, nowMs))) * (1 + (added.getOrDefault(node, 0.0) + more) / measured);
+        return (idle ? cpu : Math.max(cpu, history.lastingCpu(node, nowMs)))
+                * (1 + (added.getOrDefault(node, 0.0) + more) / measured);
     }
 
     void move(String from, String to, double amount) {

@@ -10,7 +10,6 @@ import dev.switchyard.core.control.RampRules;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.Refusal;
 import dev.switchyard.core.control.Request;
-import dev.switchyard.core.control.balance.Heirs;
 import dev.switchyard.core.control.balance.LeaderBalancer;
 import dev.switchyard.core.control.balance.LoadHistory;
 import dev.switchyard.core.control.balance.LogSplitter;
@@ -74,7 +73,6 @@ public final class ControlLeader {
     private final Change.Barrier barrier;
     private final Map<String, Member> joining = new TreeMap<>();
     private final Map<String, List<ReplicaInstruction>> errands = new HashMap<>();
-    private @Nullable Map<String, List<GroupId>> heirs;
     private @Nullable LedgerSummary ledger;
     private long ledgerAtMs;
     private long @Nullable [] traffic;
@@ -166,11 +164,6 @@ public final class ControlLeader {
     /** What a node should now do for the groups that it leads. Each is handed out once. */
     public List<ReplicaInstruction> takeErrands(String node) {
         return Objects.requireNonNullElse(errands.remove(node), List.of());
-    }
-
-    /** The groups in which a node should stand first, if their leaders are lost; null until every node has had time to speak. */
-    public @Nullable List<GroupId> heirships(String node) {
-        return heirs == null ? null : heirs.getOrDefault(node, List.of());
     }
 
     /** For every node's {@link TimeWitness}. */
@@ -286,7 +279,6 @@ public final class ControlLeader {
         }
         history.look(state.roster, census, nowMs);
         place().ifPresent(this::propose);
-        heirs = new Heirs(state.roster, census, nowMs).byNode();
         handOver();
         orderMoves();
     }
