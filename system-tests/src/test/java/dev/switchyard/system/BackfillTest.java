@@ -1,5 +1,6 @@
 package dev.switchyard.system;
 
+import java.time.Duration;
 import static dev.switchyard.system.Biller.event;
 import static dev.switchyard.system.Biller.start;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -191,6 +192,7 @@ class BackfillTest {
         user.awaitSealed(Window.containing(2, user.sendNow("after", 20) + 4));
         assertThat(biller.adjustments("poison")).isEmpty();
         assertThat(exportOf("poison", "0s").exits(1).stderr()).contains("backfilled events are not adjustments yet");
+assertThatThrownBy(() -> CLUSTER.api().withPatience(Duration.ZERO).usage("poison", 10, LONG_AGO, LONG_AGO.plusSeconds(10))).hasMessageContaining("not adjustments yet");
         CLUSTER.done("deploy", "v3");
         CLUSTER.done("patch", "v2", "--like", "v3");
 

@@ -53,7 +53,7 @@ public final class RowReads implements AutoCloseable {
         /** Files a block of one of the windows under the groups that the reply needs. */
         void sort(int window, Bytes block, RowSorter sorter);
 
-        /** The reply's body in parts, none of them empty. It may throw a {@link Problem} instead. */
+        /** The reply's body in parts, none of them empty, and each good until the next but one is made. It may throw a {@link Problem} instead. */
         Source<Bytes> render(List<WindowRead> windows, RowSorter sorted);
 
         /** See {@link RowSink#addsWindowsUp}. It holds for each run by itself. */
