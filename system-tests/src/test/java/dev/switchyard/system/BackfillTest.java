@@ -1,6 +1,5 @@
 package dev.switchyard.system;
 
-import java.time.Duration;
 import static dev.switchyard.system.Biller.event;
 import static dev.switchyard.system.Biller.start;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -192,7 +192,10 @@ class BackfillTest {
         user.awaitSealed(Window.containing(2, user.sendNow("after", 20) + 4));
         assertThat(biller.adjustments("poison")).isEmpty();
         assertThat(exportOf("poison", "0s").exits(1).stderr()).contains("backfilled events are not adjustments yet");
-assertThatThrownBy(() -> CLUSTER.api().withPatience(Duration.ZERO).usage("poison", 10, LONG_AGO, LONG_AGO.plusSeconds(10))).hasMessageContaining("not adjustments yet");
+        assertThatThrownBy(() -> CLUSTER.api()
+                        .withPatience(Duration.ZERO)
+                        .usage("poison", 10, LONG_AGO, LONG_AGO.plusSeconds(10)))
+                .hasMessageContaining("not adjustments yet");
         CLUSTER.done("deploy", "v3");
         CLUSTER.done("patch", "v2", "--like", "v3");
 

@@ -57,7 +57,8 @@ final class LedgerMachine implements ReplicatedMachine {
     /** It has passed its barrier, so any later state is a linearizable answer. */
     private record Parked(Question question, long untilMs, CompletableFuture<Bytes> reply) {}
 
-    private record Open(LedgerState state, WriteBehindStore sealed, RowSpace space, DiskRowFiles files) {}
+    private record Open(
+            LedgerState state, WriteBehindStore sealed, RowSpace space, DiskRowFiles files, LedgerSnapshot snapshots) {}
 
     private final GroupId group;
     private final Path folder;
@@ -108,7 +109,7 @@ final class LedgerMachine implements ReplicatedMachine {
                     space,
                     problem -> LOG.error("The ledger {}", problem));
             state.limitMemory(node.memory.shareBytes());
-            open = new Open(state, sealed, space, files);
+            open = new Open(state, sealed, space, files, new LedgerSnapshot(folder.resolve("packs")));
             long stateBytes = snapshot == null ? 0 : read(snapshot, state);
             snapshots.restart(state.timeS(), stateBytes);
         });
@@ -117,7 +118,7 @@ final class LedgerMachine implements ReplicatedMachine {
     /** Damage must reach the replica as an {@link IOException}, which it can mend. */
     private static long read(Path snapshot, LedgerState state) throws IOException {
         try {
-            return LedgerSnapshot.read(snapshot, state);
+            return LedgerSnapshot.read(snapshot, state::read);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
@@ -144,15 +145,14 @@ final class LedgerMachine implements ReplicatedMachine {
         Open current = Objects.requireNonNull(open);
         List<Bytes> frames = new ArrayList<>();
         current.state.write(frames::add);
-        snapshots.restart(
-                current.state.timeS(), frames.stream().mapToLong(Bytes::length).sum());
+        snapshots.restart(current.state.timeS(), LedgerSnapshot.unpackedBytes(frames));
         DiskRowFiles.Kept files = current.files.keep();
         current.sealed.snapshotLater(history -> {
             try (files) {
                 replica.trim(index, into -> {
                     history.accept(into);
                     files.linkTo(into);
-                    LedgerSnapshot.write(into, frames);
+                    current.snapshots.write(into, frames);
                 });
             }
         });

@@ -29,7 +29,7 @@ final class SnapshotSchedule {
         this.lots = lots;
     }
 
-    /** After a snapshot is written or loaded. Its size leaves out sealed history, which is only linked. */
+    /** After a snapshot is written or loaded. Its size leaves out what is only linked. */
     void restart(long timeS, long stateBytes) {
         logBytes = 0;
         replayBytes = 0;

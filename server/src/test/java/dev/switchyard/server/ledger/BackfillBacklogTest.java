@@ -17,9 +17,13 @@ class BackfillBacklogTest {
             for (int logs = 3; logs <= 48; logs *= 2) {
                 for (int id = 0; id < 100; id++) {
                     byte[] text = Bytes.utf8("id-" + id).copy();
-                    used.add(founded.withLogs(logs).log(Partitioner.bucket("t" + tenant), founded.withLogs(logs).shift(text, 0, text.length)));
+                    used.add(founded.withLogs(logs)
+                            .log(
+                                    Partitioner.bucket("t" + tenant),
+                                    founded.withLogs(logs).shift(text, 0, text.length)));
                 }
-                assertThat(BackfillBacklog.logsOf("t" + tenant, founded, logs)).containsExactlyInAnyOrderElementsOf(used);
+                assertThat(BackfillBacklog.logsOf("t" + tenant, founded, logs))
+                        .containsExactlyInAnyOrderElementsOf(used);
             }
         }
     }

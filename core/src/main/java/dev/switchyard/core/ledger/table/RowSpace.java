@@ -31,7 +31,7 @@ public final class RowSpace {
     /** No snapshot of a release before 0.3.0 begins with it. */
     private static final int FORMAT = 0x40;
 
-    /** Past these, rows are merged into files. They also bound what a snapshot writes, and so what a restart replays. */
+    /** Past these, rows are merged into files. They also bound what a restart loads. */
     private static final long MOST_TABLE_BYTES = 64L << 20;
 
     private static final long MOST_HEAP_BYTES = 160L << 20;

@@ -28,7 +28,8 @@ class AdjustedSumQueryTest {
     @ParameterizedTest
     @CsvSource({"1, 0, 5", "7, 0, 7", "1, 6, 6"})
     void aRestatedPeakReplacesOnlyItsOwnWindowsWhileOthersAreAddedUp(long restated, long backfilled, long expected) {
-        List<AdjustmentBlock> adjustments = new ArrayList<>(AdjustmentBlock.backfilled(SPAN.window(4), "v1", peak(backfilled)));
+        List<AdjustmentBlock> adjustments =
+                new ArrayList<>(AdjustmentBlock.backfilled(SPAN.window(4), "v1", peak(backfilled)));
         adjustments.addAll(AdjustmentBlock.restated(SPAN.window(2), "v1", table(peak(9)), table(peak(restated))));
         AdjustedSumQuery query = AdjustedSumQuery.of(SPAN, Selection.ALL, Long.MAX_VALUE, adjustments);
         RowSorter sorter = new RowSorter(new HeapFiles());
@@ -44,7 +45,9 @@ class AdjustedSumQueryTest {
         }
 
         assertThat(query.runs()).extracting(WindowRun::count).containsExactly(2L, 1L, 2L);
-        assertThat(Row.merged(query.render(List.of(), sorter).toList())).extracting(row -> row.count() + " " + row.value()).containsExactly("6 " + expected);
+        assertThat(Row.merged(query.render(List.of(), sorter).toList()))
+                .extracting(row -> row.count() + " " + row.value())
+                .containsExactly("6 " + expected);
     }
 
     private static Bytes peak(long value) {
