@@ -15,7 +15,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -24,6 +27,12 @@ import java.util.zip.GZIPOutputStream;
 record View(Config config, Roster roster, Timeline timeline) {
     /** A copy that is further behind gets the whole timeline, which is smaller than its ticks one by one. */
     private static final long MAX_CATCH_UP_S = 1000;
+
+    /** How an update holds the roster. */
+    private static final int ABSENT = 0;
+
+    private static final int WHOLE = 1;
+    private static final int PATCH = 2;
 
     record Position(long config, long roster, long timeS, long epoch) {
         static final Position NOTHING = new Position(-1, -1, 0, 0);
@@ -48,7 +57,12 @@ record View(Config config, Roster roster, Timeline timeline) {
     /** With whatever is newer in what a {@link Writer} wrote. */
     View updated(Decoder in) {
         Config newConfig = in.getBoolean() ? unzip(in.getBytes(), Config.class) : config;
-        Roster newRoster = in.getBoolean() ? unzip(in.getBytes(), Roster.class) : roster;
+        Roster newRoster = switch (in.getByte()) {
+            case ABSENT -> roster;
+            case WHOLE -> unzip(in.getBytes(), Roster.class);
+            case PATCH -> unzip(in.getBytes(), RosterPatch.class).appliedTo(roster);
+            default -> throw new MalformedException("a damaged roster");
+        };
         Timeline whole = in.getBoolean() ? unzip(in.getBytes(), Timeline.class) : timeline;
         boolean longer = whole.timeS() >= timeline.timeS()
                 && whole.routing().newestNumber() >= timeline.routing().newestNumber();
@@ -61,13 +75,19 @@ record View(Config config, Roster roster, Timeline timeline) {
 
     /** Writes updates. It packs each large part once, however many nodes need it. */
     static final class Writer {
+        private static final int RECENT_ROSTERS = 16;
+
+        private final NavigableMap<Long, Roster> recent = new TreeMap<>();
+        /** To the newest of those, by the revision that they start from. */
+        private final Map<Long, Bytes> patches = new HashMap<>();
+
         private final Map<Class<?>, Map.Entry<Object, Bytes>> packed = new ConcurrentHashMap<>();
 
         Encoder update(View view, Position has) {
             Encoder out = new Encoder().putByte(Methods.FORMAT);
             boolean far = view.timeline.timeS() - has.timeS > MAX_CATCH_UP_S;
             putIf(view.config.revision() > has.config, view.config, out);
-            putIf(view.roster.revision() > has.roster, view.roster, out);
+            putRoster(view.roster, has.roster, out);
             putIf(far, view.timeline, out);
             Advance advance = far ? null : view.timeline.after(has.timeS, has.epoch);
             out.putBoolean(advance != null);
@@ -77,8 +97,26 @@ record View(Config config, Roster roster, Timeline timeline) {
             return out;
         }
 
+        private synchronized void putRoster(Roster roster, long hasRevision, Encoder out) {
+            if (recent.isEmpty() || roster.revision() > recent.lastKey()) {
+                recent.put(roster.revision(), roster);
+                patches.clear();
+                if (recent.size() > RECENT_ROSTERS) {
+                    recent.pollFirstEntry();
+                }
+            }
+            Roster older = hasRevision < roster.revision() ? recent.get(hasRevision) : null;
+            if (older == null || roster.revision() != recent.lastKey()) {
+                putIf(roster.revision() > hasRevision, roster, out);
+            } else {
+                out.putByte(PATCH)
+                        .putBytes(
+                                patches.computeIfAbsent(hasRevision, from -> zip(RosterPatch.between(older, roster))));
+            }
+        }
+
         private void putIf(boolean needed, Object part, Encoder out) {
-            out.putBoolean(needed);
+            out.putByte(needed ? WHOLE : ABSENT);
             if (needed) {
                 out.putBytes(packed.compute(
                                 part.getClass(),
