@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Rebuild(List<Volume> old, List<List<Segment>> groups) {
     /** Bounds what look-ups cost a new leader until it has a {@link Screen}. */
-    private static final int MOST_TABLES = 20;
+    private static final int MOST_TABLES = 32;
+
+    private static final int FEW_TABLES = 20;
     /** A volume leaves memory as a whole, so it is kept to a share of the store, unless it is small anyway. */
     private static final int SHARE = 6;
 
@@ -42,27 +44,38 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
                 && volume.entries() / volume.segments().size()
                         < (many && volume.last().isExpiredAt(served) ? SMALL_ENTRIES : TINY_ENTRIES);
         Rebuild join = files > FEW_FILES ? joiningFiles(volumes.all(), hasSmallFiles) : null;
-        return join == null && volumes.tabled().size() > MOST_TABLES ? mergingTables(volumes) : join;
+        return join == null && hasTooManyTables(volumes.tabled()) ? mergingTables(volumes) : join;
+    }
+
+    /** With a little over twice the root of the number of segments, each is merged only once. */
+    private static boolean hasTooManyTables(List<Volume> tabled) {
+        return tabled.size() > FEW_TABLES
+                && tabled.size()
+                        > Math.min(
+                                MOST_TABLES,
+                                2.3 * Math.sqrt(Volume.segmentsOf(tabled).size()));
     }
 
     /**
-     * The run that reads the fewest identities for each table that it saves. Among runs that are about as good it takes
-     * the oldest, which leaves no small table between two large ones.
+     * The run whose largest table grows most, so that no identity is read often. Among runs that are about as good it
+     * takes the oldest, which leaves no small table between two large ones.
      */
     private static @Nullable Rebuild mergingTables(Volumes volumes) {
         List<Volume> all = volumes.all();
         long mostEntries = Math.max(SMALL_ENTRIES, Math.min(MOST_ENTRIES, volumes.entriesInMemory() / SHARE));
         List<Volume> best = List.of();
         int bestFrom = -1;
-        long bestCost = Long.MAX_VALUE;
+        double bestGain = 0;
         for (int from = 0; from < all.size(); from++) {
             int longest = all.get(from).table() == null ? from : endOfRun(all, from, mostEntries, v -> !v.isFresh());
             long entries = all.get(from).entries();
+            long largest = entries;
             for (int last = from + 1; last < longest; last++) {
                 entries += all.get(last).entries();
-                long cost = entries / (last - from);
-                if (cost <= (from == bestFrom ? bestCost : bestCost - bestCost / 4)) {
-                    bestCost = cost;
+                largest = Math.max(largest, all.get(last).entries());
+                double gain = (double) entries / largest;
+                if (gain >= (from == bestFrom ? bestGain : 1.25 * bestGain)) {
+                    bestGain = gain;
                     bestFrom = from;
                     best = List.copyOf(all.subList(from, last + 1));
                 }
