@@ -45,6 +45,13 @@ The parts of "fewer instructions", each from a set of its own:
 | A leader finds and stores the values of `data` a field at a time, for 128 events | 27 of 475; with seven forms, 59 of 617 |
 | Names are looked up without a branch, after a loop that only fetches their slots | nothing that we could measure over the earlier prefetch |
 
+## Fingerprints as a hint
+
+Each follower hashed every identity again: 4.4% of all CPU on Meterline's load, and about 10% for bare events. A [column of fingerprints](event-columns.md#what-lost) had lost
+because the disks had to hold it. Now the leader's fingerprints travel beside the entry, as what Ratis calls state machine data, and are never written. A replica that reads an entry from
+its disk hashes as before. The hashing left the profile. Its price, 32 bytes an event between nodes, was within the noise of the threads that carry them: 338 and 396 ns
+before, 293 and 381 after. Other changes landed between those runs.
+
 ## What lost
 
 **Values on the wire** ([a patch](event-columns/values-on-the-wire.patch), on top of [the trial head](event-columns/fixed-head-trial.patch)). The decoder sends a shape's number, each
@@ -54,6 +61,10 @@ In a cluster of 1,000 nodes a run has one or two events, and would grow.
 
 **Whole columns on the wire,** for a leader to pass on unchanged, were not built. The patch shows that the leader's time goes into numbering names and values, and
 hashing. Those would only move to the receiving node, which would then need a dictionary for each log.
+
+**No bounds checks,** through `Unsafe`: 20 to 49 ns of decoding's 317, and 28 of judging's 400. That is 1.5% of the cluster, for code that reads what strangers send.
+
+**Writing a row through a local cursor,** with one check for room: 14 ns of 317.
 
 **Searching 16 bytes at a time** for a string's end, without a branch: 244 against 245.
 
