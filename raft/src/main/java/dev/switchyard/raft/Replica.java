@@ -74,9 +74,6 @@ public interface Replica {
     /** On the leader: hands leadership to the replica on that node. */
     CompletableFuture<Void> handOver(String node);
 
-    /** Whether this follower should stand first if its leader is lost. Ignored once the leader has fallen silent. Cheap. */
-    void setHeir(boolean heir);
-
     /** Opens the rejoin gate without the missing peers, on the operator's word that this disk is current. */
     void declareCurrent();
 

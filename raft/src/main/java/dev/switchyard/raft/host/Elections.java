@@ -124,7 +124,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
 
     /**
      * Two followers lose their leader at the same moment, and if both stood they would split the vote. With equal logs, the
-     * one whose node is not loading gets a head start, then the heir, then the favourite, and otherwise a lot that both can draw decides.
+     * one whose node is not loading gets a head start, then the favourite, and otherwise a lot that both can draw decides.
      */
     static boolean goesFirst(GroupId group, Report peer, Report own) {
         return peer.replica() != null
@@ -135,7 +135,6 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     static Comparator<Report> order(GroupId group) {
         return Comparator.comparing(Report::unprepared)
                 .thenComparing(Report::busy)
-                .thenComparing(report -> !report.heir())
                 .thenComparing(report -> !isFavourite(group, report))
                 .thenComparingLong(report -> lotOf(group, report));
     }

@@ -240,7 +240,6 @@ final class Engine implements AutoCloseable {
                 division.getInfo().getLastAppliedIndex(),
                 !loading.isPrepared(),
                 replica.host().loaders().isBusy(),
-                inbound.isHeir(),
                 inbound.hasGivenUpLeader()
                         && !division.getInfo().isLeader()
                         && replica.gate().isOpen(),

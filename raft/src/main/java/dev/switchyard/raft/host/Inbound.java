@@ -37,7 +37,6 @@ final class Inbound {
     private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(null);
     private volatile long heardNs = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
     private volatile long leaderCommit = RaftLog.INVALID_LOG_INDEX;
-    private volatile boolean heir;
     private volatile long givenUpAtNs = heardNs;
     private volatile boolean everLed;
 
@@ -170,17 +169,6 @@ final class Inbound {
 
     boolean hearsLeader() {
         return silentMs() < RatisSettings.QUORUM_SILENCE_MS;
-    }
-
-    /** Rivals that read different values could each yield to the other, so it is fixed well before either stands. */
-    void setHeir(boolean named) {
-        if (silentMs() < RatisSettings.ELECTION_MIN_MS / 2) {
-            heir = named;
-        }
-    }
-
-    boolean isHeir() {
-        return heir;
     }
 
     long silentMs() {

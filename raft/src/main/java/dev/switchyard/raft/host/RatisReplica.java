@@ -301,10 +301,6 @@ final class RatisReplica {
         return Optional.ofNullable(engine).map(Engine::archiveKeeper);
     }
 
-    void setHeir(boolean heir) {
-        Optional.ofNullable(engine).ifPresent(running -> running.inbound().setHeir(heir));
-    }
-
     Optional<Report> report() {
         return Optional.ofNullable(engine).map(Engine::report);
     }

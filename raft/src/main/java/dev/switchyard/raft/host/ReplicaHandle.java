@@ -129,11 +129,6 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
-    public void setHeir(boolean heir) {
-        replica.setHeir(heir);
-    }
-
-    @Override
     public void declareCurrent() {
         if (!replica.gate().isCaughtUp()) {
             LOG.warn("The disk of {} is declared current; if it is not, accepted data may be lost", replica.group());

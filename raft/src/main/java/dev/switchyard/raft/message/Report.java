@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param settledIndex that configuration's index if it is known to be committed and is not a change; otherwise -1
  * @param unprepared whether its machine cannot lead yet
  * @param busy whether its node is loading any replica
- * @param heir whether control wants it to lead next
- * @param leaderLost whether it has given its leader up. These five only choose between leaders that are safe.
+ * @param leaderLost whether it has given its leader up. These four only choose between leaders that are safe.
  * @param incarnation its own, and in {@code incarnations} those that it knows of its peers; see {@code Promises}
  */
 public record Report(
@@ -27,12 +26,11 @@ public record Report(
         long appliedIndex,
         boolean unprepared,
         boolean busy,
-        boolean heir,
         boolean leaderLost,
         @Nullable Long incarnation,
         Map<String, Long> incarnations) {
     public Report(@Nullable ReplicaId replica, long term, Position last, List<ReplicaId> members, long settledIndex) {
-        this(replica, term, last, members, settledIndex, 0, false, false, false, false, null, Map.of());
+        this(replica, term, last, members, settledIndex, 0, false, false, false, null, Map.of());
     }
 
     public static Optional<Report> newest(List<Report> reports) {

@@ -122,7 +122,6 @@ final class Voter {
                 false,
                 false,
                 false,
-                false,
                 promises.incarnation(),
                 promises.peers());
     }

@@ -27,22 +27,14 @@ class ElectionsTest {
 
     enum Follower {
         READY(false, false),
-        HEIR(false, false, true),
         ON_A_BUSY_NODE(false, true),
-        HEIR_ON_A_BUSY_NODE(false, true, true),
         JUST_OPENED(true, false),
         LOADING(true, true);
 
         private final boolean unprepared;
         private final boolean busy;
-        private final boolean heir;
 
         Follower(boolean unprepared, boolean busy) {
-            this(unprepared, busy, false);
-        }
-
-        Follower(boolean unprepared, boolean busy, boolean heir) {
-            this.heir = heir;
             this.unprepared = unprepared;
             this.busy = busy;
         }
@@ -61,7 +53,6 @@ class ElectionsTest {
                     last.index(),
                     unprepared,
                     busy,
-                    heir,
                     true,
                     null,
                     Map.of());
@@ -80,13 +71,6 @@ class ElectionsTest {
     void ofTwoThatAreEquallyPreparedTheOneOnABusyNodeStandsLast() {
         assertStandsBefore(Follower.READY, Follower.ON_A_BUSY_NODE);
         assertStandsBefore(Follower.JUST_OPENED, Follower.LOADING);
-    }
-
-    @Test
-    void theHeirStandsFirstUnlessOnlyItsNodeIsBusy() {
-        assertStandsBefore(Follower.HEIR, Follower.READY);
-        assertStandsBefore(Follower.HEIR_ON_A_BUSY_NODE, Follower.ON_A_BUSY_NODE);
-        assertStandsBefore(Follower.READY, Follower.HEIR_ON_A_BUSY_NODE);
     }
 
     @ParameterizedTest
@@ -149,7 +133,6 @@ class ElectionsTest {
                 members,
                 0,
                 last.index(),
-                false,
                 false,
                 false,
                 leaderLost,

@@ -7,9 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.Replica;
-import dev.switchyard.raft.message.Position;
-import dev.switchyard.raft.message.ReplicaId;
-import dev.switchyard.raft.message.Report;
 import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,29 +54,6 @@ class ReplicationTest {
             hosts.assertAllHeldBy(ABC);
             await("they miss none", () -> others.stream().noneMatch(Replica::hasMemberBehind));
         }
-    }
-
-    @Test
-    void theHeirWinsAgainstTheLotAndIsNotReplacedOnceTheLeaderIsSilent() throws IOException {
-        try (Hosts hosts = new Hosts(root).found()) {
-            hosts.append(5, 100);
-            hosts.assertAllHeldBy(ABC);
-            String lost = hosts.leader();
-            List<String> followers = hosts.followers();
-            boolean firstWinsLot = Elections.goesFirst(hosts.group, blank(followers.get(0)), blank(followers.get(1)));
-            String heir = followers.get(firstWinsLot ? 1 : 0);
-            String rival = followers.get(firstWinsLot ? 0 : 1);
-            hosts.machine(heir).replica.setHeir(true);
-            hosts.stop(lost);
-            Hosts.sleep(RatisSettings.ELECTION_MIN_MS / 2 + 50);
-            hosts.machine(heir).replica.setHeir(false);
-            hosts.machine(rival).replica.setHeir(true);
-            assertThat(hosts.leader()).isEqualTo(heir);
-        }
-    }
-
-    private static Report blank(String node) {
-        return new Report(new ReplicaId(node, 0), 0, Position.START, List.of(), 0);
     }
 
     @Test
