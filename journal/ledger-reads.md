@@ -87,3 +87,21 @@ still takes about 550 ms, and a window of 400,000 tenants 2.2 s from request to 
 
 `ledger-reads/MonthOfHours.java` makes a backup of 744 hours of 160,000 rows, 3.5 GB, which restored in 56 s. Under 2M
 events/s, a random tenant's month took 18 ms at the median and 28 ms at p99. The first read was the slowest, at 99 ms.
+
+## Where a tenant's read goes now
+
+Each step was timed under small senders on one 8-core VM, for 1,888 reads:
+
+| Step | Median, ms | p99, ms |
+| --- | --- | --- |
+| From the client's call to the route | 1.3 | 8.1 |
+| To the ledger's leader, and to its thread | 0.5, 0.1 | 6.2, 4.4 |
+| The quorum check | 0.7 | 11.6 |
+| Finding the rows | 0.6 | 6.9 |
+| Back, and rendering | 0.2, 0.7 | 3.9, 3.1 |
+| From the route to the client's return | 1.3 | 6.4 |
+| All | 5.8 | 33.3 |
+
+I expected one slow step, and there is none. At 20 reads a second the path is cold in every cache. A binary query, epochs that are encoded once and a header that is written by hand took the
+median from 6.5 to 5.8. Grouping rows outside the ledger's lock, and a quorum check that no longer waits for committed entries to be applied, are for the tail. The first did not move it. The
+second came after this run. Each node stood still for collections about 1% of the time, mostly for 3 to 16 ms and at worst for 110, and a read crosses two or three. That alone sets a p99 near 30 ms on such a machine.

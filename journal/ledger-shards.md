@@ -72,3 +72,26 @@ tick. No seed fails, and I could construct no wrong read, since the root shows n
 
 The number of shards is fixed at founding, and a backup restores into any number. A number of partitions with few divisors
 gets few shards: 400 gets 20, and 402 gets 2.
+
+## Is one group enough for a cluster that grows?
+
+A cluster founded on three nodes has one group for good. What loads it is rows, not events, and they come in one burst at each flush, which has the 2 s of grace to get through. With `--grace 0s`,
+the time to final is the time of that burst. Six nodes and the generator on one 8-core VM, 400,000 bare events/s, about 1.4 million rows a flush (by arithmetic on Zipf's law), three or four windows a run:
+
+| | Time to final, median and worst, ms |
+| --- | --- |
+| One group | 579, 1,281 |
+| One group, with 8 entries in flight and not 2: not kept | 514, 972 |
+| Three shards | 448, 898 |
+
+With the usual grace, 1.8 million rows a flush were final within 185 ms. About 4.3 million, on three nodes that had no CPU to spare, took 2.2 to 2.6 s more than the grace.
+
+So a group carries about 2.4 million rows a second in a burst if it has cores, and 1 million if it has not. 400,000 tenants with four meters make at most 1.6 million rows a flush while each is in one log. Once splits have
+spread each over four logs, they make 3.7 million at 2M events/s and 5.3 million at 5M. By this arithmetic one group keeps up with 48 machines on average, but windows turn final between 0 and 3 s after the grace.
+No such cluster was measured here.
+
+| Option | Why not |
+| --- | --- |
+| Found every cluster with three shards | A fifth quicker in the run above. Every small cluster would pay a call for each read, three more groups, and four times the CPU on the ledger's threads. `--ledger-shards 3` is there for those who expect to grow. |
+| Add shards as logs split | A commit would have rows for windows on both sides of the change, and so two cursors. Not built. |
+| Make the sharded ledger the only mode | Folders of earlier releases keep their rows in the root, so both modes would stay. The code would not shrink. |
