@@ -41,8 +41,6 @@ final class PartitionMachine implements ReplicatedMachine {
     /** How much log is kept past its retention for a replica that is away: enough to outlast a restart. */
     private static final long AWAITED_LOG_S = 180;
 
-    private static final long MOST_EARLY_MS = 1_000;
-
     private record Open(PartitionState state, DiskIdentityStore identities, Checkpoint snapshot) {}
 
     private final int partition;
@@ -51,7 +49,6 @@ final class PartitionMachine implements ReplicatedMachine {
     private final Loop loop;
     private final Partitions.Shared node;
     private final Consumer<PartitionMachine> onClose;
-    private final Anteroom anteroom;
     private @Nullable Open open;
     private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
     private volatile @Nullable Leadership leadership;
@@ -72,7 +69,6 @@ final class PartitionMachine implements ReplicatedMachine {
         this.loop = loop;
         this.node = node;
         this.onClose = onClose;
-        anteroom = new Anteroom(loop, MOST_EARLY_MS);
     }
 
     @Override
@@ -155,9 +151,6 @@ final class PartitionMachine implements ReplicatedMachine {
             Leadership leading = leadership;
             if (leading != null) {
                 leading.applied(previousIndex, index, entry);
-                if (leading.isPastBarrier()) {
-                    anteroom.open();
-                }
             }
             counts = IdentityCounts.of(current.identities);
             noteParked(current.state);
@@ -289,18 +282,12 @@ final class PartitionMachine implements ReplicatedMachine {
     void submit(Bytes events, boolean backfill, Consumer<Verdicts> reply) {
         loop.execute(() -> {
             Leadership leading = leadership;
-            boolean early = (leading == null || !leading.isPastBarrier()) && isElected();
-            anteroom.enter(() -> judge(events, backfill, reply), early);
+            if (leading == null) {
+                reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+            } else {
+                leading.submit(events, backfill, reply);
+            }
         });
-    }
-
-    private void judge(Bytes events, boolean backfill, Consumer<Verdicts> reply) {
-        Leadership leading = leadership;
-        if (leading == null) {
-            reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
-        } else {
-            leading.submit(events, backfill, reply);
-        }
     }
 
     /** Completes once the ledger has every backfill that is in the log now. It may never. */
@@ -370,11 +357,6 @@ final class PartitionMachine implements ReplicatedMachine {
         return leadership != null;
     }
 
-    /** Also before it has applied the log, and so can lead. */
-    boolean isElected() {
-        return node.name().equals(replica.status().leader());
-    }
-
     long heldS() {
         Leadership leading = leadership;
         return leading == null ? 0 : leading.heldS();
@@ -397,7 +379,6 @@ final class PartitionMachine implements ReplicatedMachine {
         if (leading != null) {
             leadership = null;
             leading.end();
-            anteroom.open();
         }
     }
 

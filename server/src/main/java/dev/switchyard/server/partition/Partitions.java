@@ -186,7 +186,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     private CompletableFuture<Verdicts> submit(int partition, Bytes events, boolean backfill) {
         PartitionMachine machine = machines.get(partition);
-        if (machine == null || !(machine.isLeading() || machine.isElected())) {
+        if (machine == null || !machine.isLeading()) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
         if (shared.disk.isLow()
