@@ -116,7 +116,7 @@ public final class LeaderBalancer {
                     && given(node) < FORCED_FROM_A_NODE
                     && history.isHeard(node, nowMs)) {
                 leaders.handovers(group, node).stream()
-                        .min(Comparator.<Handover>comparingDouble(next -> Math.max(BUSY_CPU, busyShare(next.to())))
+                        .min(Comparator.<Handover>comparingDouble(next -> Math.max(BUSY_CPU, busyShareAfter(next)))
                                 .thenComparingInt(next -> leaders.count(next.to())))
                         .ifPresent(this::order);
             }
@@ -236,6 +236,10 @@ public final class LeaderBalancer {
     /** A node whose senders wait counts as saturated, whatever the cause: a bad link or disk shows in no CPU. */
     private double busyShare(String node) {
         return strain(node).slow() ? 1 : strain(node).urgentCpu();
+    }
+
+    private double busyShareAfter(Handover next) {
+        return Math.max(busyShare(next.to()), workload.cpuWith(next.to(), workload.leading(next.group())));
     }
 
     private boolean readTheSameCores(String node, String other) {

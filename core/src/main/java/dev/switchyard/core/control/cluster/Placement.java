@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 public final class Placement {
     public static final int REPLICAS = 3;
 
-    /** With fewer nodes, the others would have to hold a third more logs. */
-    private static final int NODES_TO_SPARE_THE_LEDGER = 8;
+    /** With fewer nodes, one of the others would have to hold five logs. */
+    private static final int NODES_TO_SPARE_THE_LEDGER = 9;
 
     private static final int FIRST_FORMAT_WITH_WEIGHTS = 3;
 

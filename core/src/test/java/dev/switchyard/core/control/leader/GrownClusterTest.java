@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,6 +28,18 @@ class GrownClusterTest {
                 .isEmpty();
         assertThat(rig.leaders.get(GroupId.CONTROL)).isNotEqualTo(rig.leaders.get(GroupId.LEDGER));
         assertThat(rig.replicas.get(GroupId.CONTROL)).doesNotContainAnyElementsOf(ledger);
+    }
+
+    @Test
+    void noFounderHoldsMoreThanFourLogs() {
+        for (int nodes = 3; nodes <= 24; nodes++) {
+            Rig rig = new Rig(Rig.members(nodes, 0), nodes);
+            assertThat(rig.nodes.keySet())
+                    .allMatch(node -> rig.heldBy(node).stream()
+                                    .filter(GroupId::isPartition)
+                                    .count()
+                            <= 4);
+        }
     }
 
     private static long logsLedBy(Rig rig, String node) {
