@@ -94,18 +94,16 @@ are copied to a node at once. Evening out waits while a node that holds replicas
 ## How leaders move
 
 Control plans these moves just after a flush, and not in the 5 s before a window closes. The old leader logs each one. A node gives or takes
-one log at a time, and then waits 10 s. [Leaders follow load](leaders-follow-load.md) has the reasons.
+one log at a time, and then waits 10 s. Under load, moves that can wait are gathered into rounds, a second apart for each node, up to a minute.
+[Leaders follow load](leaders-follow-load.md) has the reasons.
 
 | Why | When |
 | --- | --- |
-| A node is busy | For 8 s it has been over 60% busy and 10 points above the mean, and the new node would stay less busy than it, and under 85%. It then gets nothing for a minute. Each relapse doubles that, up to 32 minutes. |
-| A node is `slow` | Most of its verdicts have taken over 0.75 s for 3 s, for lack of CPU or over a bad link. It counts as saturated, unless it began to lead in the last 20 s. |
-| To even out | The new node leads two logs fewer, and would be under 50% busy, or less busy than the old one. It waits for up to a minute while a node is lost. |
+| A node is busy | For 30 s it has been over 60% busy and 20 points above the others, or for 8 s if over 85%. The new node must stay 10 points below it. The old one then gets nothing for a minute, and each relapse doubles that, up to 32 minutes. |
+| A node is `slow` | Most of its verdicts have taken over 0.75 s for 3 s, for lack of CPU or over a bad link. It waits for no round, unless it began to lead in the last 20 s. |
+| To even out | The new node leads two logs fewer, and would be under 50% busy, or clearly less busy than the old one. It waits for up to a minute while a node is lost. |
 | A drain or a full disk | At once. |
 | The leader's own replica is being moved | As part of that move, which is all that the log mentions. |
-
-Control also names an **heir** for each group, which stands first if the leader is lost. It is the follower with the most spare CPU, counting
-what that one would inherit from the same leader. A `slow` node counts as saturated, and one that is catching up or draining comes last.
 
 A node that leads nothing gets a log once all its replicas are current, it has rehearsed judging events, and its workers have had a dry run of 10 s.
 
