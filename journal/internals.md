@@ -68,17 +68,17 @@ spacing, and their `id`, `source`, `subject` and `type` have no escapes.
 | what | value |
 | --- | --- |
 | Heartbeat to a follower that got no entries | every 200 ms |
-| A follower stands for election | once most have lost the leader: at once if its connections close, or else after 1 to 1.2 s of silence. Of two with equal logs, one whose node is loading goes last. Otherwise the heir goes first, or a lot decides. |
-| An elected leader holds events until it can judge them | for up to 1 s |
+| A follower stands for election | once most have lost the leader: at once if its connections close, or else after 1 to 1.2 s of silence. Of two with equal logs, one whose node is loading goes last. Otherwise the group's favourite goes first, or a lot decides. |
 | A leader steps down and fails its open appends | after 1.5 s without a majority |
 | A log gets an entry | every 50 ms or 2 MiB, and sooner for senders that wait for each answer |
 | A follower learns of a commit | with the next entry or heartbeat |
 | An input log's follower applies what is committed | every 600 ms |
 | A leader hands over because its disk is slow | after 2 s of a stall, or once both followers are 0.6 s ahead of it more often than not |
-| A leader that cannot serve yet gives way to a follower that can | at once if it is loading, and after 0.8 s if it is replaying |
+| A leader hands over because its link is slow | once no follower has answered within 150 ms for 1.2 s |
+| A leader that cannot serve yet gives way to a follower that can | at once if it is loading (after 1 s if it is the first since a start), and after 0.8 s if it is replaying |
 | A silent connection is dropped and reopened | after 5 s |
 
-After a start, each group gives a different member a head start, so leaders spread evenly.
+After a start, a group elects as soon as most of it has no leader. Each favours a different member, so leaders spread evenly.
 
 ## Placement
 
@@ -121,7 +121,7 @@ Its log records each change of leader, and its own pauses. It starts its workers
 
 At each flush, every 15 s, an input log's replica writes a **bookmark**:
 its state at that entry, without the identities, which have files of their own. Log files before the bookmark move from
-Ratis's folder to an **archive**, by hard link. A start goes on from the newest bookmark for which the identity files and
+the log's folder to an **archive**, by hard link. A start goes on from the newest bookmark for which the identity files and
 the log are intact, and reads only the log after it. Audits and followers that are far behind read the archive.
 
 | A start takes longer with | because |
@@ -198,8 +198,8 @@ Each group has a folder under `logs/` in the node's data folder.
 | path | holds |
 | --- | --- |
 | `identity` | The replica's id, such as `node-2#0`, and its first member list. |
-| `log/*/current/` | Ratis's log files, term and vote. The open file is sparse, so use `du` and `cp --sparse=always`. |
-| `archive/` | The log between the snapshot and Ratis's files, as `log_FIRST-LAST_term_TERM`. |
+| `log/*/current/` | The recent log files, the term and the vote. |
+| `archive/` | The log between the snapshot and the recent files, as `log_FIRST-LAST_term_TERM`. |
 | `bookmarks/INDEX` | Up to 40 bookmarks, spread over the retained log. Audits start from them too. |
 | `snapshots/INDEX/` | `manifest` and `files/`. |
 | `unchecked` | Nothing. It exists until a start has checked the snapshot. |
@@ -211,11 +211,11 @@ Each group has a folder under `logs/` in the node's data folder.
 | --- | --- |
 | One entry | 4 MiB |
 | Appends waiting in one group | 4,096, or 64 MiB |
-| Log on the heap | Entries until they are applied and sent, about a second at most. While catching up, two files a replica, of 1 to 16 MiB each, sized to take an eighth of the heap in all. |
-| Other cost of a replica | 4 MiB of direct memory and about 6 threads |
+| Log on the heap | Entries until they are applied and sent, about a second at most. While catching up, 2 to 64 MiB a replica, sized to take an eighth of the heap in all. |
+| Other cost of a replica | Up to 6 MiB of direct memory and about 3 threads |
 | Unsent bytes for one peer | 64 MiB, after which calls fail at once |
 
-`RatisInternals` and `EntryCache` reach into Ratis by reflection, so check both against the source of any new release.
+`RatisInternals` reaches into Ratis by reflection, and `RatisLog` replaces its log, so check both against the source of any new release.
 
 ## The peer protocol
 
