@@ -12,16 +12,17 @@ import org.junit.jupiter.api.Test;
 
 class JvmOptionsTest {
     @Test
-    void everyPackageThatTheCompilerIsToldOfExists() throws IOException {
-        String options = Files.readString(Path.of("src/main/resources/node-jvm-17.options"));
-        List<String> packages = Pattern.compile("dev\\.switchyard[a-z.]+")
+    void everyPackageAndClassThatTheCompilerIsToldOfExists() throws IOException {
+        String options = Files.readString(Path.of("src/main/resources/node-jvm-17.options"))
+ + Files.readString(Path.of("../packaging/one-core-jvm.options"));
+        List<String> names = Pattern.compile("dev\\.switchyard[\\w.]+")
                 .matcher(options)
                 .results()
                 .map(MatchResult::group)
                 .toList();
-        assertThat(packages)
+        assertThat(names)
                 .isNotEmpty()
-                .allSatisfy(name -> assertThat(getClass().getResource("/" + name.replace('.', '/')))
+                .allSatisfy(name -> assertThat(getClass().getResource("/" + name.replace('.', '/') + (name.endsWith(".") ? "" : ".class")))
                         .as(name)
                         .isNotNull());
     }

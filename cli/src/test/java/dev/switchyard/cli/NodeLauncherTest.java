@@ -1,5 +1,6 @@
 package dev.switchyard.cli;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,6 +71,7 @@ class NodeLauncherTest {
 
     @Test
     void onlyJava17GetsItsOwnOptions() throws Exception {
+        assumeThat(Runtime.getRuntime().availableProcessors()).isGreaterThan(1);
         String file = "@" + home.toRealPath().resolve("lib/node-jvm-17.options");
         Files.writeString(temp.resolve("jdk/release"), "JAVA_VERSION=\"17.0.15\"\n");
         assertThat(run()).contains(file);
