@@ -56,14 +56,32 @@ That flag alone works by luck. Under a full load, the code for each event passes
 So the options name those packages, and take a count of 15,000. A package that is missing only costs that eighth, and `JvmOptionsTest` notices one that is renamed.
 Java 18 replaced the count with a ratio, so later versions get none of this, and were not tuned.
 
+## One core
+
+Until C2 has it, the code for each event is very slow. A read through a `VarHandle` takes 18 ns while it is profiled, 1 ns from the quick compiler without a profile, and 0.4 ns
+from C2. On one core, a cold node therefore falls behind until a few dozen methods are compiled, and every other method in the queue delays them.
+
+Three cold one-core nodes with TLS met 400,000 or 450,000 bare events a second from a generator that was cold too. Two clusters ran side by side, and the variants took turns.
+
+| | The worst ack p99 of each run, s |
+| --- | --- |
+| C2 for everything, with the options above | 1.7, 2.0, 2.4, 2.7, 2.9, 3.8, 5.0, 6.4 |
+| **C2 only for listed packages** | 1.1, 1.4, 1.5, 1.7, 2.1, 2.3, 2.4 |
+| Everything, with the compilers at nice 0 and not 4 | 1.6, 3.0, 3.9, 4.8. The median ack was 98 to 190 ms, against 70 to 82. |
+| Everything, at nice -10 | 2.7, 2.7, 3.8, 6.4 |
+| Everything, and the quick compiler inlines nothing, so that it calls optimized leaves | 2.3, 3.2, 4.3 |
+| Everything, and inlined calls are not counted (`-XX:-C1ProfileInlinedCalls`) | 1.6, 2.0, 2.2 |
+
+I had first removed the list, since with the count C2's first minute cost little more without it: 6.8 against 6.7 CPU-seconds with bare events, and 7.8 against 5.9 with JSON. Warm, the list
+makes the peers' thread a quarter dearer. But those nodes were not saturated. So one core has a list again, now mostly of packages. Two cores were not measured, and get the usual options.
+
 ## The older options, measured again
 
 | Option | With, and without | |
 | --- | --- | --- |
-| [The list of methods](compilers/method-list.options) on one core, against the count | C2's first minute: 6.7 and 6.8 CPU-seconds with bare events, 5.9 and 7.8 with JSON. Peers afterwards: 59 and 48, and 74 and 58. | removed |
-| No inlining of Ratis and futures | C2's first 100 s: 8.8 and 8.9 CPU-seconds | removed |
+| No inlining of Ratis and futures | C2's first 100 s took 8.9 CPU-seconds either way. | removed |
+| Nice values | Above | kept |
 | A follower's rehearsal | One-core nodes at 450,000 bare events a second. The worst second's ack p99 after a log went to a restarted node: 3.2 and 1.6 s with it, 9.5 and 7.8 s without. | kept |
-COLD
 
 ## Wrong guesses
 

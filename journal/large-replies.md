@@ -27,3 +27,8 @@ A failed read fails alone, with one exception kept on purpose: a checksum that f
 sound replica takes over.
 
 Not streamed: `audit`, which refuses with 413, and one window of a backup from 563aaad, which is one record.
+
+## Turns, measured again
+
+One token read a window of 151,000 rows on 100 connections. Another token's read of it took 0.28 s with `ReadLimiter`, and 2.4 s without. Its read of one tenant took 13 and 52 ms.
+These are medians of one run each. The first token got 416 replies instead of 606. It stays.

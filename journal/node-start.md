@@ -12,9 +12,14 @@ a third of them from the JDK's image or made for lambdas, and two things that a 
 
 One node of three was killed and started again on one core. The times are medians.
 
-| | Peers' port open, s | All replicas vote | Serves | Starts |
-| --- | --- | --- | --- | --- |
-START
+| On a quiet 8-core VM, three starts each | Peers' port open, s | All replicas vote | Serves |
+| --- | --- | --- | --- |
+| Before | 3.2 | 5.0 | 5.8 |
+| Without those two, and with [less inlining](compilers.md) | 2.0 | 3.4 | 4.0 |
+| A minute later, with an archive of classes too | 2.0 | 3.5 | 4.0 |
+
+The last row showed no gain, but that machine drifts by a fifth from one minute to the next. So I took six starts each by turns, on a busy 32-core machine. Until the node voted, it had used
+4.8 to 6.2 CPU-seconds without the archive, and 2.9 to 3.8 with it. The medians are 4.9 and 3.5.
 
 **The archive** of classes was [tried](pauses.md#class-data-sharing) [twice](busy-cores.md#options) before, and dropped because somebody had to make it on each machine. Now the first
 `switchyard node` of an installation lists what it loads, lambdas included, and 20 s after it serves, a child at nice 19 writes the archive. That takes 13 to 17 CPU-seconds, once.

@@ -78,8 +78,14 @@ that was not built.
 
 - **No inlining of Netty's plumbing.** Its share of the optimizing compiler's time fell from 33% to 11%. But once warm, the threads that run
   it cost 4 to 19% more relative to Ratis's, in two runs against one, and the compiler was no quieter.
-- **Native epoll** was not built. By the profile, the JDK's own code around its system calls is about 3% of the senders' samples, and a client's jar would need a
-  native library.
+- **Native epoll, and one read buffer for each loop.** Each node of one cluster ran a variant, and these are ms of CPU a second after the first minute. The largest gain is 7 to 10% of two threads, in one run, where the judging thread
+  was 3% cheaper too. That is not worth a native library. About half of both threads' own work is now the kernel's: copying, clearing pages for sockets, and waking.
+
+  | | Meterline, 600,000/s: senders | peers | Small senders, 150,000/s: senders | peers |
+  | --- | --- | --- | --- | --- |
+  | NIO | 144 | 66 | 162 | 72 |
+  | One read buffer, on the ledger's leader | 147 | 74 | 156 | 82 |
+  | That, and native epoll | 143 | 63 | 151 | 65 |
 
 ## Wrong guesses and bugs
 

@@ -36,5 +36,18 @@ to try where cores are to spare: `SWITCHYARD_JAVA_OPTS=-XX:+UseZGC`. The real cu
 ## Class-data sharing
 
 An archive of a node's classes took `up` on three cores from 5.4 and 5.7 s to 4.5 and 4.6 s. It is 36 MB, and fits only the JDK build and the jars
-that made it, so each machine would have to make its own in a trial run. A second was not worth that. A patched lane
+that made it, so each machine would have to make its own in a trial run. A second was not worth that. [Later it was built](node-start.md). A patched lane
 instead keeps its old worker until the new one has started.
+
+## Tried again with few logs
+
+Each node of one cluster had its own options, under small senders.
+
+| Option | Pauses after the first 45 s: number, sum in ms, longest |
+| --- | --- |
+| As it is | 34, 324, 29 |
+| `GCTimeRatio=99` | 26, 342, 41 |
+| `MaxTenuringThreshold=0` | 57, 613, 44 |
+
+With two collector threads, a goal of 30 ms promoted more and paused for up to 145 ms, and a first heap of 1 GiB for up to 210 ms. The long pauses did not follow the bytes
+copied. While the old generation grew, 10 MB took 40 to 145 ms, and later 25 MB took 10. I take that for these VMs' first touch of a page, but did not prove it.

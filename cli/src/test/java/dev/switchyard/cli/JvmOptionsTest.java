@@ -14,7 +14,7 @@ class JvmOptionsTest {
     @Test
     void everyPackageAndClassThatTheCompilerIsToldOfExists() throws IOException {
         String options = Files.readString(Path.of("src/main/resources/node-jvm-17.options"))
- + Files.readString(Path.of("../packaging/one-core-jvm.options"));
+                + Files.readString(Path.of("../packaging/one-core-jvm.options"));
         List<String> names = Pattern.compile("dev\\.switchyard[\\w.]+")
                 .matcher(options)
                 .results()
@@ -22,7 +22,8 @@ class JvmOptionsTest {
                 .toList();
         assertThat(names)
                 .isNotEmpty()
-                .allSatisfy(name -> assertThat(getClass().getResource("/" + name.replace('.', '/') + (name.endsWith(".") ? "" : ".class")))
+                .allSatisfy(name -> assertThat(getClass()
+                                .getResource("/" + name.replace('.', '/') + (name.endsWith(".") ? "" : ".class")))
                         .as(name)
                         .isNotNull());
     }
