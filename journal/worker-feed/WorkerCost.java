@@ -23,6 +23,8 @@ public class WorkerCost {
     static final long NOW_S = 1_800_000_000;
     static final int COLD_S = 15, SECONDS = 30, ENTRIES_PER_S = 40;
     static final int GATHERED_BYTES = Integer.getInteger("gather", 2 << 20);
+    /** Seconds of the log that are due at once, as in a new leader's replay. */
+    static final int BACKLOG_S = Integer.getInteger("backlog", 0);
     static final Settings SETTINGS = new Settings(List.of(10L), 15, 0, 2, 2, 1, 5);
 
     public static class Named implements Job {
@@ -88,16 +90,19 @@ public class WorkerCost {
 
     static void run(String name, WorkerProcess worker, long pid, List<LogEntry> log, int rate) {
         AtomicLong bytes = new AtomicLong(), committedS = new AtomicLong();
+        long began = System.nanoTime();
         for (int run = 1; run <= 1; run++) {
             worker.open(new Task(Lane.owner("v1"), run - 1, 0, run, null), Checkpoint.START, new RunListener() {
-                public void committed(Commit chunk) { bytes.addAndGet(chunk.bytes()); committedS.set(chunk.toS()); }
+                public void committed(Commit chunk) { bytes.addAndGet(chunk.bytes()); committedS.set(chunk.toS());
+                    if (BACKLOG_S > 0 && chunk.last() && chunk.toS() == NOW_S + BACKLOG_S) System.out.printf("replayed in %d ms, CPU %d, JIT %d | %s%n", (System.nanoTime() - began) / 1_000_000, cpu(pid)[0] / 1_000_000, cpu(pid)[3] / 1_000_000, name);
+                }
                 public void credited(long bytes) {}
                 public void reachedMark() {}
                 public void ended(WorkerReport.Stuck stuck) { if (stuck != null) System.out.println("ENDED " + stuck); }
             });
         }
         long loaded = cpu(pid)[0];
-        long start = System.nanoTime(), size = 0;
+        long start = System.nanoTime() - BACKLOG_S * 1_000_000_000L, size = 0;
         long[] cold = null, first = null;
         List<LogEntry> gathered = new ArrayList<>();
         for (int i = 0; i < log.size(); i++) {
