@@ -28,10 +28,6 @@ final class NodeFeedHost implements FeedHost {
     private final Consumer<String> onFlood;
     private final Set<Lane> stuckLanes = new HashSet<>();
 
-    NodeFeedHost(int partition, Workers workers, CommitSender sender) {
-        this(partition, workers, sender, tenant -> {});
-    }
-
     NodeFeedHost(int partition, Workers workers, CommitSender sender, Consumer<String> onFlood) {
         this.onFlood = onFlood;
         this.partition = partition;
