@@ -1,5 +1,7 @@
 package dev.switchyard.server.worker;
 
+import dev.switchyard.core.worker.Build;
+import java.util.ArrayList;
 import dev.switchyard.worker.WorkerMain;
 import java.io.File;
 import java.nio.file.Path;
@@ -24,36 +26,46 @@ final class WorkerLaunch {
 
     private WorkerLaunch() {}
 
-    static ProcessBuilder of(String name) {
-        ProcessBuilder builder = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx" + HEAP,
-                        "-Xms64m",
-                        "-XX:+UseSerialGC",
-                        "-XX:+UseTransparentHugePages",
-                        "-XX:-UsePerfData",
-                        // A ramp starts new JVMs, whose compilers would work through the same few methods again in
-                        // each of their callers. These save a fifth of the first 20 s (journal/worker-feed.md).
-                        "-XX:InlineSmallCode=600",
+    static ProcessBuilder of(String name, Build build) {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx" + HEAP,
+                "-Xms64m",
+                "-XX:+UseSerialGC",
+                "-XX:-UsePerfData",
+                // The compiler would work through the same few methods again in each of their callers.
+                "-XX:InlineSmallCode=600",
+                // Windows wait for the job, so on a busy core only its compilers give way to acks.
+                "-XX:ThreadPriorityPolicy=1",
+                "-XX:CompilerThreadPriority=6",
+                "-XX:JavaPriority9_To_OSPriority=0",
+                "-XX:-PrintWarnings",
+                // The JVM's own messages would land in the pipe.
+                "-XX:+DisplayVMOutputToStderr",
+                "-Xlog:disable"));
+        command.addAll(tuning(build, Runtime.getRuntime().availableProcessors()));
+        command.addAll(
+                List.of("-cp", ownJarsFirst(System.getProperty("java.class.path")), WorkerMain.class.getName(), name));
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        narrow(builder.environment());
+        return builder;
+    }
+
+    /**
+     * On a small machine, a new JVM's compilers take the CPU that a failover needs. The stock job is light enough to do without
+     * the optimizing one, and a user's job may not be. See journal/worker-tallies.md.
+     */
+    private static List<String> tuning(Build build, int cores) {
+        if (cores > 2) {
+            return List.of("-XX:+UseTransparentHugePages");
+        }
+        return build.jarSha256() == null
+                ? List.of("-XX:TieredStopAtLevel=1")
+                : List.of(
                         "-XX:Tier4InvocationThreshold=100000",
                         "-XX:Tier4MinInvocationThreshold=5000",
                         "-XX:Tier4CompileThreshold=500000",
-                        "-XX:Tier4BackEdgeThreshold=2000000",
-                        // Windows wait for the job, so on a busy core only its compilers give way to acks.
-                        "-XX:ThreadPriorityPolicy=1",
-                        "-XX:CompilerThreadPriority=6",
-                        "-XX:JavaPriority9_To_OSPriority=0",
-                        "-XX:-PrintWarnings",
-                        // The JVM's own messages would land in the pipe.
-                        "-XX:+DisplayVMOutputToStderr",
-                        "-Xlog:disable",
-                        "-cp",
-                        ownJarsFirst(System.getProperty("java.class.path")),
-                        WorkerMain.class.getName(),
-                        name)
-                .redirectError(ProcessBuilder.Redirect.INHERIT);
-        narrow(builder.environment());
-        return builder;
+                        "-XX:Tier4BackEdgeThreshold=2000000");
     }
 
     /** A JVM opens and searches every jar before the one that has a class, and a node has a hundred. */

@@ -78,7 +78,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
         this.onLateUse = onLateUse;
         this.settings = settings;
         this.build = build;
-        process = WorkerLaunch.of(name).start();
+        process = WorkerLaunch.of(name, build).start();
         pipe = new Pipe(process.getInputStream(), process.getOutputStream());
         WorkerMessages.Setup setup = new WorkerMessages.Setup(settings, build, jar == null ? null : jar.toString());
         send(Kind.SETUP, 0, setup.encode());
