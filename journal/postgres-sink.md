@@ -48,3 +48,15 @@ that leaves a plain sum's hash as it was. So the upgrade changes no row and rebu
 The restored cluster has a new id, and the sink refused it. A flag to override the check would also let a wrong cluster in.
 Instead each era of a restored history now names its cluster, and a schema passes to any descendant. Two clusters restored
 from one backup are not related in this way, so a sink that has followed one refuses the other.
+
+## Backfilled latest and distinct values
+
+`adjusted_totals` showed null for them. Merging needs the time of a latest amount or a distinct meter's members, and `totals` has neither.
+
+| Option | Verdict |
+| --- | --- |
+| Copy times and members into `totals` | Every distinct row would grow by all its members, for the sake of a rare backfill. |
+| Ask `usage` for each tenant and window | It works before the seal, but must be repeated at each amendment, and an hour's backfill for 40,000 tenants is 2.4 million calls. |
+| **Read the merged rows as `export` does, once the window is sealed** | Chosen. It takes about 16 calls a window, and the two cannot disagree. The value is null until the seal. |
+
+The costs are arithmetic. No large backfill was timed.

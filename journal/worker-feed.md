@@ -38,6 +38,7 @@ Biased locking for the job's `synchronized` calls, a cache of meter names as str
 
 **One process for a version's owner and shadow was not built.** It would save most of that start. But a shadow meets events that its owner never
 sees, and one that fills the heap or exits would take the owner with it. The start is paid once for a ramp that runs for hours.
+It was [built later](worker-tallies.md), and the flags changed with it.
 
 ## One log a node left a job one thread
 

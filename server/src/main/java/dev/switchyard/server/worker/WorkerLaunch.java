@@ -1,10 +1,10 @@
 package dev.switchyard.server.worker;
 
 import dev.switchyard.core.worker.Build;
-import java.util.ArrayList;
 import dev.switchyard.worker.WorkerMain;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
