@@ -53,7 +53,7 @@ all events, so by arithmetic its log then carries 5.2 times the mean, against 2.
 | Four partitions from the start, which lie in one log | Chosen. An identity's partition never changes, and a split already passes identities on. |
 
 With three founders a tenant's partitions are 12 apart. A log is the partition modulo the number of logs, so they share one of 3, 6 or 12 logs, and lie in two of 24 and four
-of 48: just what founders of those sizes get. While they share a log, the id is not hashed, so a small cluster routes with the instructions that it did, and two remainders more.
+of 48: just what founders of those sizes get. While they share a log, the id is not hashed, so a small cluster pays one remainder more for an event. That was not timed.
 
 `GrowthTest` takes real processes through a split that spreads every tenant, with resends and a kill. A cluster of an earlier release keeps its spread.
 
