@@ -81,6 +81,7 @@ log's leader when they pass 128 MiB between two flushes (`RowFloods`). The leade
 | --- | --- | --- |
 | until the next flush | 690,509 | 15, 22, 32, 40, 46, 54 |
 | **until the ledger has that flush, or for 60 s** | 211,125 | 9.4, 0.1, 0.9, 1.1, 1.0, 3.0 |
+| The same, in a later build | 225,000 | 5.8, 0.3, 0.1, 0.2, 0.9, 0.0 |
 
 The first try failed because a worker that is sending a long commit computes nothing, and so reports nothing. The hold lapsed, and the next
 flood was in the log before the worker saw it. The first window is still late: a cold worker is slower than the flood. Counting commits on the node would
