@@ -17,9 +17,18 @@ Only jobs from a jar get it, and the test kit uses the same class. With [`MeterC
 twice as many busy threads as cores, `addAsSent` from a jar took 37 and 37 ns an event against 34 and 38 before. Adding by name took 100
 and 123 against 90 and 92, which includes the new search for lone surrogates.
 
-A late use poisons the worker process for good. By reasoning, a retry would be worse than useless: a replay outruns the job's
-other thread, and would commit totals without its additions. A commit can still leave before the first late use, so the
-manual says to recompute.
+A late use poisons the build for good. By reasoning, a retry would be worse than useless: a replay outruns the job's
+other thread, and would commit totals without its additions.
+
+At first the worker noticed it only at its next commit, and forgot it when it restarted. An operator who restarted the node
+cleared the only sign of a wrong total, and a backfill's or a restatement's worker had no next commit. Now the call tells the node
+before it throws, and the node keeps the build's name in its data folder. The patch says that sealed windows need restating.
+
+What is guaranteed is that a late call never counts, always throws, and leaves its version reported as stuck until a patch. Windows
+that sealed before the call do lack it. The report lives on one node, so it is missing while that is down, and is lost with its disk.
+
+**Holding a seal while the job can still reach the event** would close the gap, at no cost for each event: a phantom reference to one token
+for each tick would tell. It was not built. A job that only leaves its last event in a field, which works today, would stop its windows whenever traffic paused.
 
 Clearing an interrupt would let that job work. It is stuck instead, since a job that was interrupted has most likely dropped some work.
 
