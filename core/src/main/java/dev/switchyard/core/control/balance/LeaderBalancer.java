@@ -157,7 +157,7 @@ public final class LeaderBalancer {
 
     /** Control costs next to nothing, so it leaves only a machine that is itself the trouble. */
     private boolean isBusyWithLogs(String node) {
-        return census.leadsALog(node, nowMs) && !strain(node).slow();
+        return census.logsLedBy(node, nowMs) > 0 && !strain(node).slow();
     }
 
     private boolean wouldCrowd(Handover next) {

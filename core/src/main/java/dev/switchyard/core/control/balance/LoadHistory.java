@@ -11,8 +11,10 @@ import java.util.Set;
 public final class LoadHistory {
     /** A new leader's replay is over by then, and has left the node's reading of its CPU. */
     private static final long SETTLE_MS = 10_000;
-    /** A node that led nothing is slow at first, and so would be the next one that it passed the log on to. */
-    private static final long WARM_MS = 20_000;
+    /** A large log is slow under any new leader, and so would be under the next one that it was passed on to. */
+    private static final long WARM_MS = 30_000;
+    /** A node that leads this many has small ones. */
+    private static final int MANY_LOGS = 4;
     /** Long enough for heartbeats to show who leads. */
     private static final long HEARD_MS = 3000;
     /** Every handover stops all senders for a moment, so rounds are a second apart for each node, up to this. */
@@ -38,8 +40,8 @@ public final class LoadHistory {
         final Rest rest = new Rest();
         long gaveMs = NEVER;
         long tookMs = NEVER;
-        long ledNothingMs = NEVER;
-        boolean leadsALog;
+        long gainedLogMs = NEVER;
+        int logs = MANY_LOGS;
         double lastingCpu = Double.NaN;
         long unburdenedMs = NEVER;
         long easyMs;
@@ -63,10 +65,11 @@ public final class LoadHistory {
                 past.lastingCpu =
                         Double.isNaN(past.lastingCpu) ? cpu : past.lastingCpu + NEWEST_SHARE * (cpu - past.lastingCpu);
             }
-            past.leadsALog = census.leadsALog(node, nowMs);
-            if (!past.leadsALog) {
-                past.ledNothingMs = nowMs;
+            int logs = census.logsLedBy(node, nowMs);
+            if (logs > past.logs && past.logs < MANY_LOGS) {
+                past.gainedLogMs = nowMs;
             }
+            past.logs = logs;
             if (census.strain(node, nowMs).urgentCpu() < OVERWORKED_CPU || copying.contains(node)) {
                 past.easyMs = nowMs;
             }
@@ -142,7 +145,7 @@ public final class LoadHistory {
     /** Whether a log that it has only just begun to lead may be what makes it busy or slow. */
     boolean isNewToLeading(String node, long nowMs) {
         Past past = of(node, nowMs);
-        return nowMs - past.tookMs < SETTLE_MS || (past.leadsALog && nowMs - past.ledNothingMs < WARM_MS);
+        return nowMs - past.tookMs < SETTLE_MS || nowMs - past.gainedLogMs < WARM_MS;
     }
 
     private Past of(String node, long nowMs) {

@@ -83,12 +83,13 @@ public final class NodeReports {
         return last != null && last.beat().replicas().stream().anyMatch(ReplicaStatus::loading);
     }
 
-    public boolean leadsALog(String node, long nowMs) {
+    public int logsLedBy(String node, long nowMs) {
         Heard last = up(node, nowMs);
-        return last != null
-                && last.beat().replicas().stream()
-                        .anyMatch(
-                                replica -> replica.leading() && replica.group().isPartition());
+        return last == null
+                ? 0
+                : (int) last.beat().replicas().stream()
+                        .filter(replica -> replica.leading() && replica.group().isPartition())
+                        .count();
     }
 
     /** A build that cannot be loaded is not waited for. */

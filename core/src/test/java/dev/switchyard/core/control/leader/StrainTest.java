@@ -104,10 +104,24 @@ class StrainTest {
         rig.strains.clear();
         rig.runUntil(() -> !rig.ledBy("n0").isEmpty());
         rig.strains.put("n0", SLOW);
-        rig.run(18);
+        rig.run(28);
         assertThat(rig.ledBy("n0")).isNotEmpty();
         rig.run(12);
         assertThat(rig.ledBy("n0")).isEmpty();
+    }
+
+    @Test
+    void aNodeThatIsSlowWithALogThatItWonInAFailoverHasTimeToWarmUp() {
+        Rig rig = new Rig(Rig.members(3, 0), 3);
+        rig.run(60);
+        rig.down.add("n0");
+        rig.run(1);
+        Map<GroupId, String> elected = Map.copyOf(rig.leaders);
+        rig.strains.put("n1", SLOW);
+        rig.run(28);
+        assertThat(rig.leaders).isEqualTo(elected);
+        rig.run(12);
+        assertThat(rig.leaders).isNotEqualTo(elected);
     }
 
     @Test
