@@ -23,6 +23,7 @@ final class LaneFeeder implements Feed.Sink {
     private @Nullable Handover handover;
     private long retryAtMs = Long.MIN_VALUE;
     private long computedS;
+    private boolean hasReplayed;
     /** The tick after which the job got stuck, or -1. */
     private long stuckAfterS = -1;
 
@@ -81,7 +82,12 @@ final class LaneFeeder implements Feed.Sink {
 
     @Override
     public void replayed() {
+        hasReplayed = true;
         endHandover();
+    }
+
+    boolean hasReplayed() {
+        return hasReplayed;
     }
 
     private void endHandover() {

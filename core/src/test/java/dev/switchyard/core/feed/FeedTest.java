@@ -5,6 +5,7 @@ import static dev.switchyard.core.RandomEvents.NOW_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.NoIdentities;
@@ -18,11 +19,16 @@ import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
     private final PartitionState state = new PartitionState(
@@ -31,6 +37,8 @@ class FeedTest {
     private final Feed feed = new Feed(around, around, new Task(Lane.owner("v1"), 0, 0, 1, null), around);
     private final List<LogEntry> log = new ArrayList<>();
     private final List<List<Long>> handedOver = new ArrayList<>();
+    private final Map<Lane, RunListener> opened = new HashMap<>();
+    private long nowMs;
     private boolean busy;
     private boolean room = true;
 
@@ -67,6 +75,30 @@ class FeedTest {
         assertThat(handedOver).containsExactly(List.of(0L, 1L, 2L, 3L));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewLeaderStartsAGuardOnceItsOwnersHaveReplayedOrTakenTooLong(boolean ownerReplays) {
+        applyTick();
+        Lane guard = new Lane("v1", Lane.Role.GUARD, 1);
+        List<Lane> lanes = List.of(Lane.owner("v1"), Lane.shadowOf("v1"), guard);
+        Cursors cursors = new Cursors(
+                0,
+                NOW_S,
+                lanes.stream().map(lane -> new Cursors.Cursor(lane, NOW_S)).toList(),
+                Long.MAX_VALUE);
+        LaneFeeders feeders = new LaneFeeders(0, around, around);
+        feeders.answered(cursors, List.of());
+        assertThat(opened).containsOnlyKeys(lanes.subList(0, 2));
+
+        if (ownerReplays) {
+            Objects.requireNonNull(opened.get(Lane.owner("v1"))).reachedMark();
+        } else {
+            nowMs += 5_000;
+        }
+        feeders.answered(cursors, List.of());
+        assertThat(opened).containsOnlyKeys(lanes);
+    }
+
     private void applyTick() {
         applyBatch(new Advance(0, 0, List.of(Epoch.first("v1")), new long[] {NOW_S}));
     }
@@ -83,7 +115,33 @@ class FeedTest {
         feed.applied(previousIndex, next.index(), next.bytes());
     }
 
-    private final class Surroundings implements Feed.Source, Worker, Feed.Sink {
+    private final class Surroundings implements Feed.Source, Worker, Feed.Sink, FeedHost {
+        @Override
+        public Worker want(Lane lane) {
+            return this;
+        }
+
+        @Override
+        public void setStuck(Lane lane, WorkerReport.@Nullable Stuck stuck) {}
+
+        @Override
+        public void offer(Commit chunk) {}
+
+        @Override
+        public long nowMs() {
+            return nowMs;
+        }
+
+        @Override
+        public long newAttempt() {
+            return opened.size();
+        }
+
+        @Override
+        public boolean replaysAll(Lane lane) {
+            return false;
+        }
+
         @Override
         public PartitionState state() {
             return state;
@@ -100,7 +158,9 @@ class FeedTest {
         }
 
         @Override
-        public void open(Task task, Checkpoint from, RunListener listener) {}
+        public void open(Task task, Checkpoint from, RunListener listener) {
+            opened.put(task.lane(), listener);
+        }
 
         @Override
         public void feed(long attempt, List<LogEntry> entries) {
