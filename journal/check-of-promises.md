@@ -1,86 +1,107 @@
 # A check of the promises
 
-**Problem.** The hot path, the row store, identities, failover and restarts had just been rewritten, and guarded sealing, backfill and
-splitting were new. A model that wrote none of them listed the promises, recorded clients while separate machines failed, and checked the record.
+**Problem.** The hot path, identities, the ledger's rows, the log's files and the balancer had just been rewritten. An [earlier check](check-of-promises/four-core-machines.md)
+had used roomy machines at 100,000 events/s. The [plan of faults](headroom/plan-of-faults.md), a healthy hour and Meterline in full had not been run since release 0.2.
+A model that wrote none of the product listed the promises, recorded clients while separate machines failed, and checked the record.
 
-**Result.** No promise was broken in three runs of 190 million events each. Some [delays missed their limits](#misses).
+**Result.** No event was lost or counted twice, and no read was wrong. The hour had no false election. **One-core machines miss the limits on delay**, and
+[Meterline in full](#meterline-in-full) misses its limit on reads.
 
 ## What was checked, and by what
 
-`load` sent Meterline's JSON at 100,000 events/s to each of three clusters. `chaos --url` and a new [recorder](check-of-promises/recorder.py), which shares no code
-with the project, ran beside it. The [plan](check-of-promises/plan.md) has the faults. The machines were AMD EPYC VMs (family 26, 2.6 GHz), whose speed on a short loop differed by up to 2.7 times.
-All founders but one were 27 to 54% busy, with under 5% steal. **One of B's had 25 to 35% steal**, and was 70% busy.
+`load`, `chaos --url --commands all` and a [recorder](check-of-promises/recorder.py) that shares no code with the project ran side by side. The clusters, rates and seeds are the plan's, and
+its load is `bare` through the Java client. `chaos` needs short windows, so it did not run beside Meterline, nor in the hour.
 
 | Promise | Checked by |
 | --- | --- |
 | An accepted event counts exactly once, and a refused one adds nothing | all three |
 | A final reply holds exactly the events before `as_of`, as their owners compute them | `load`, `chaos` |
+| So do `max`, `min`, `latest` and `distinct`, by dimension, and over a span a distinct value counts once | `chaos`, from the second pass on |
 | Amendments stay within lateness; versions never go back; a sealed reply never changes | `load`, `chaos` |
 | A window's owners never change | `load`, `chaos` |
 | Commands hold, the feed agrees on all nodes, log time follows no jump, and all recovers | `chaos` |
 | A guarded wrong candidate never seals a wrong row | `chaos` |
 | A backfill is adjusted once in each size and is in no total, also when sent twice at once | recorder, `chaos` |
 | `too_late` is certain: such an event is in no total, and a counted one never gets it | recorder, `chaos` |
-| A resend of any age is a duplicate, with its time, a new time or as backfill, also across a split | recorder |
-| A restart beside a dead node goes on within one boot, and waits after a reboot or with an old or empty disk | the times of acks |
+| A resend is a duplicate for as long as `status` says that identities are remembered | recorder, `chaos` |
 
-| | [Pass 1](check-of-promises/pass-1.txt) | [Extra run](check-of-promises/extra.txt) | [Pass 2](check-of-promises/pass-2.txt) |
-| --- | --- | --- | --- |
-| Nodes' commit | `1192a79` | `7c4b3f0` | `2e6d0ad` |
-| Events of `load` | 190.1M | 190.1M | 190.1M |
-| Events of `chaos` and the recorder | 3.2M | 3.1M | 3.1M |
-| Reads checked | 105,000 | 107,000 | 105,000 |
-| Resends that the recorder saw answered `duplicate` | 377,000 | 380,000 | 367,000 |
-| Backfilled events | 39,000 | 40,000 | 39,000 |
-| Wrong candidates that owned windows | 12 | 9 | 11 |
-| Events that `load` and `chaos` could check only within bounds | 3,257 | 974 | 6,118 |
-| **Broken promises** | **0** | **0** | **0** |
+The check of meters is new. Three mistakes were put into the nodes to try it, each in a run of 40 s. It caught the wrong tie-break of `latest` in 209 rows, amounts compared
+without their scales in 263, and times cut to milliseconds in 12.
+
+To repeat a run: [`found`](check-of-promises/found) makes a cluster's folder, [`timetable.py`](check-of-promises/timetable.py) runs each node and its faults, [`drive`](check-of-promises/drive) runs the clients, and
+[`verdict.py`](check-of-promises/verdict.py) prints the samples. Power loss, cuts, slow links and disks, and the loss of a machine come from outside.
 
 ## Delays
 
-For one lost machine the limits are 3 s without acks, 5 s of lateness, and 30 s from a restart to a useful replica. A gap is the time between
-fully answered requests that touch every log, through any node. A replica counts as useful once `status` calls it current. The linked files have the samples.
+The machines are AMD EPYC VMs, joined by tunnels that take a fifth to a quarter of a one-core machine. A fixed loop took from 0.19 to 0.68 s on them. One-core machines lost 1 to 11% of their
+time to their hosts, and up to 34% in their worst half-minute. The samples give each machine's figures, and every fault: [first pass](check-of-promises/samples/first.txt), [second pass](check-of-promises/samples/second.txt).
 
-| One fault | Pass 1 | Pass 2 |
+A gap is the time between fully answered HTTP requests that touch every log. **A fault is charged with all that follows until the next one**, handovers included.
+"One lost machine" is a kill, freeze, cut, power loss or destruction. Its limits are a gap under 3 s, no window over 5 s late, and a vote within 30 s of a restart.
+
+| Nine one-core nodes, 400,000/s | Release 0.2 | `8e6d6c4` | `59a96ea` |
+| --- | --- | --- | --- |
+| One lost machine: gaps under 3 s | 13 of 15 | 3 of 15 | 10 of 14 |
+| The median and the worst gap, s | 1.7, 6.9 | 8.3, 27 | 2.2, 9.5 |
+| No window over 5 s late | 11 of 15 | 3 of 15 | 5 of 14 |
+| The median and the worst lateness, s | 3.5, 14 | 15, 179 | 9.8, 84 |
+| Five restarts vote after, s | 14, 19, 85, 184, 278 | 11, 14, 45, 49, 49 | 7, 13, 13, 23, 25 |
+| An empty disk votes after, s | 47 | 148 | 285 |
+| Gap: a slow disk, a lossy link, s | 3.0, 2.8 | 5.4, 2.8 | 0.7, 3.8 |
+| Gap: a new cluster gets its full load, s | 3.1 | 14 | 8.1 |
+| Gap: all lose power, s; the aim is 15 | 39 | 97 | 121 |
+| Handovers | 67 | 49 | 76 |
+
+Release 0.2 ran beside `59a96ea`, to tell a regression from slow machines. It is partly a regression, though 0.2's `chaos` is lighter: it has no guarded ramps, backfills or defined meters, and those
+make the workers read whole events. At `8e6d6c4` the cluster with ledger shards did worse than the one without. Neither build carried 1M events/s through the faults: they took 540,000 and 630,000 a second.
+
+At Meterline's size, on six three-core machines at `8e6d6c4`, all seven faults had gaps of at most 2.0 s and windows at most 1.0 s late, and restarts voted in 11 to 17 s. But handovers
+then halved the rate, and the Java client fell up to 50 s behind.
+
+**The healthy hour**, at `8e6d6c4` and 1M events/s on nine one-core nodes, had no election but four handovers. All 3.68 billion events were exact. After the first minute the longest gap was 2.7 s.
+
+## What the traces showed
+
+| Miss | Cause | What followed |
 | --- | --- | --- |
-| Gap: a kill | at most 1.2 s; under 0.5 s in A | under 1 s; under 0.5 s in A |
-| Gap: a freeze, a cut, a one-way cut or power loss | at most 1.6 s | at most 1.5 s |
-| Gap: a slow disk (the Java client's wait) | 1.7 s (**3.0 s**) | 1.2 s (2.0 s) |
-| Gap: a kill at a split, to 6 and to 12 logs | **3.3 s**, 2.3 s | 1.7 s, **3.2 s** |
-| The latest window in A and C | 3.4 s | 2.7 s |
-| Restart in A and C | at most 12 s | at most 11 s |
-| Restart with an empty and an old disk, in A | 23 and 28 s | 25 and 26 s |
-| Restart of the machine with steal | 17 to 26 s | 20 to 27 s |
+| Gaps of 14 and 24 s, long after an election of 1 s | A log was handed to a cold, saturated node, which was marked slow and passed it on: four times in 12 s. | [Fewer handovers, and time to warm up](leaders-follow-load.md) |
+| Gaps of 9 and 15 s after a kill | Two logs had the same three nodes, and one of those also led the ledger at 100% CPU. | A replica of the ledger counts as two. |
+| Meterline fell behind with CPU to spare | A new leader with 15 minutes of identities judged slowly until it had built its screen. | It screens the newest first, and slow reads leave the log's thread. |
+| Windows 10 to 22 s late after a change of leader | Probably three or four cold workers that replay at once on one core. | Workers start more cheaply. Serving owners first was not built. |
+| 121 s without acks after all lost power | Every group had a leader within 25 s, and then 31 elections followed on saturated cores. | |
+| An empty disk took minutes, and acks stalled meanwhile | Probably the copy of remembered identities, about 1 GB a log. | |
 
-| Several faults, in B | Pass 1 | Pass 2 |
+## Meterline in full
+
+The default JSON load through HTTP, the default windows and lateness, and a guarded ramp over 20 minutes. The ledger's leader is destroyed after 19 minutes, and the ramp is rolled back after 21.
+
+**Eight two-core machines carry about 1.05M events/s, not 2M.** Their tunnels take half of the CPU, and the slowest machine sets the pace. So the nodes were also confined to two cores
+each of eight four-core machines, which leaves the tunnels the others, and gives each node 16 GiB.
+
+| 16 confined cores, 2M events/s | `82f3e9b` | Limit |
 | --- | --- | --- |
-| A restart beside a dead node: from its start to acks | 5 s | 9 s |
-| Power loss of all: from the starts to acks; the aim is 15 s | **16 s** | 14 s |
-| All killed: the gap | 10 s | 8 s, with a window 22 s late |
-| Power loss beside a dead node: from that node's start to acks | 10 s | 17 s |
-| An old disk beside a dead node, likewise | 29 s | 29 s |
-| An empty disk beside a dead node, likewise | not run | 20 s |
+| Accepted, all exact | 3.12 billion | |
+| Ack p99 of the median second, by 2 minutes | 164 to 255 ms | 250 ms |
+| One tenant's read p99, likewise | **25 to 42 ms** | 20 ms |
+| The loss: gap, latest window | 2.3 s, 0.9 s | 3 s, 5 s |
 
-In the last three rows nothing was acknowledged until the dead node was back, as promised.
+Neither figure grew as the run went on. But for a minute after the loss, ack p99 was 1 to 14 s: first for requests sent to the dead machine, and then through three handovers. So over the whole run it was **2.8 to 4.1 s**.
 
-## Misses
+## Changed tests
 
-- **A kill at a split stopped acks for 3.2 and 3.3 s**, in two of four cases. In the one that was traced, founding the new log took 1.2 s, and its first election
-  waited a whole timer. The winner stepped aside while its replicas still loaded, the next term elected nobody, and the third came a timer later. Standing at once,
-  and only when loaded, should save over a second. That is reasoning, and was not built.
-- **A handover can make a window late.** One to the machine with steal was followed by a window 5.1 s late, with no fault in force. One to a restarted node was followed by one 3.4 s late.
-  The cause was not traced.
-- **In B a replica took up to 82 s to be current**, of which up to 30 s was the wait for the dead node. From that node's start it was 52 s at most, while
-  the senders' backlog came in at up to three times the rate. That node itself once took 33 s. In pass 1 an empty disk took 53 s with both peers up, one of them just restarted.
-- **A lossy link** (15%, and 200 to 300 ms) made a window 6.7 s late, and the Java client wait 3.8 s, in the extra run.
-- A request that `load` had sent to a frozen or cut-off node took up to 12 s, although other nodes answered.
+Every change to an existing test in this round was read. Most add cases or follow a new API, and the tests of heirs, the anteroom and the checksum went with their code. These allow more than before:
+
+- Three waits of the balancer's tests grew by 10 s, and two of its loads were lowered, because it now [moves leaders more slowly](leaders-follow-load.md#tests-that-changed).
+- The ledger's snapshots fall at other times, since their schedule changed.
+- An identity store whose disk refuses writes is given twice as many identities before it must stop.
 
 ## Mistakes of the check, and its limits
 
-- In pass 1 one machine's wait for `caught-up` lost a race with another's kill. So the empty disk met a live peer, and the late kill fell into the clock jump.
-  The plan now has both cases on purpose, and the extra run covered the missed one.
-- Pass 2 was started twice. The first time its faults were never scheduled, and it was stopped after 8 minutes with no wrong total.
-- `load` took a version's scale only at its start, so it would have called a guarded candidate's right sums wrong. It now follows deploys.
-- A reboot was simulated: the machine's uptime ran on. Each run is 11 minutes, with a lateness of 60 s, so nothing here fills memory or a disk, or forgets an identity.
-- The [older plan](headroom/plan-of-faults.md), with one-core machines at 400,000 events/s and more, was not repeated. Nor was an hour without faults.
-- `67569ca`, which refuses to copy a snapshot that would fill the disk, came after pass 2.
+- **`chaos` and the recorder assumed that no identity is forgotten.** In the first pass small nodes forgot them after about 13 minutes, as the manual allows, and both reported resends with a new time as counted twice.
+  Both now allow that only once `status` admits it, and never within lateness. The three records of `chaos` then passed, though with lateness alone as the bound, since they lacked that field. The recorder's first pass could not be checked again.
+- In the second pass the recorder ran out of time for 5 of 64 tenants in one cluster, because a destroyed machine's timeouts used it up. It now reads several at once.
+- The gauges of `chaos` make the plan somewhat heavier from the second pass on.
+- With these seeds no job that owned a window was broken. `chaos` on one machine does that.
+- The old disk is skipped when the empty one has not been rebuilt in time, which was so in three of the five runs of this release's first two passes.
+- A reboot is simulated by a new boot id. Faults from outside came up to 9 s from their planned times.
+- The hour was run once, before most of the changes. Splits under faults, and restarts beside a dead node, were last checked on [four-core machines](check-of-promises/four-core-machines.md).
