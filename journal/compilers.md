@@ -63,14 +63,17 @@ from C2. On one core, a cold node therefore falls behind until a few dozen metho
 
 Three cold one-core nodes with TLS met 400,000 or 450,000 bare events a second from a generator that was cold too. Two clusters ran side by side, and the variants took turns.
 
-| | The worst ack p99 of each run, s |
-| --- | --- |
-| C2 for everything, with the options above | 1.7, 2.0, 2.4, 2.7, 2.9, 3.8, 5.0, 6.4 |
-| **C2 only for listed packages** | 1.1, 1.4, 1.5, 1.7, 2.1, 2.3, 2.4 |
-| Everything, with the compilers at nice 0 and not 4 | 1.6, 3.0, 3.9, 4.8. The median ack was 98 to 190 ms, against 70 to 82. |
-| Everything, at nice -10 | 2.7, 2.7, 3.8, 6.4 |
-| Everything, and the quick compiler inlines nothing, so that it calls optimized leaves | 2.3, 3.2, 4.3 |
-| Everything, and inlined calls are not counted (`-XX:-C1ProfileInlinedCalls`) | 1.6, 2.0, 2.2 |
+| The worst ack p99 of a run, s | Runs | Least | Median | Most |
+| --- | --- | --- | --- | --- |
+| C2 for everything, with the options above | 14 | 1.1 | 2.8 | 6.4 |
+| **C2 only for listed packages** | 13 | 0.7 | 1.7 | 2.5 |
+| Everything, with the compilers at nice 0 and not 4 | 4 | 1.6 | 3.5 | 4.8 |
+| Everything, at nice -10 | 4 | 2.7 | 3.3 | 6.4 |
+| Everything, and the quick compiler inlines nothing, so that it calls optimized leaves | 3 | 2.3 | 3.2 | 4.3 |
+| Everything, and inlined calls are not counted (`-XX:-C1ProfileInlinedCalls`) | 9 | 0.9 | 2.0 | 6.4 |
+| That, and only listed packages | 6 | 1.2 | 1.5 | 3.8 |
+
+Not counting cost nothing once warm, and is the one to try next on larger nodes. At nice 0, a run's median ack was 98 to 190 ms, against 70 to 82.
 
 I had first removed the list, since with the count C2's first minute cost little more without it: 6.8 against 6.7 CPU-seconds with bare events, and 7.8 against 5.9 with JSON. Warm, the list
 makes the peers' thread a quarter dearer. But those nodes were not saturated. So one core has a list again, now mostly of packages. Two cores were not measured, and get the usual options.

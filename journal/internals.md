@@ -100,7 +100,7 @@ one log at a time, and then waits 10 s. Under load, moves that can wait are gath
 | Why | When |
 | --- | --- |
 | A node is busy | For 30 s it has been over 60% busy and 20 points above the others, or for 8 s if over 85%. The new node must stay 10 points below it. The old one then gets nothing for a minute, and each relapse doubles that, up to 32 minutes. |
-| A node is `slow` | Most of its verdicts have taken over 0.75 s for 3 s, for lack of CPU or over a bad link. It waits for no round, unless it began to lead in the last 20 s. |
+| A node is `slow` | Most of its verdicts have taken over 0.75 s for 3 s, for lack of CPU or over a bad link. It waits for no round, but a node that has gained a log gives none for 30 s. |
 | To even out | The new node leads two logs fewer, and would be under 50% busy, or clearly less busy than the old one. It waits for up to a minute while a node is lost. |
 | A drain or a full disk | At once. |
 | The leader's own replica is being moved | As part of that move, which is all that the log mentions. |

@@ -50,4 +50,5 @@ Each node of one cluster had its own options, under small senders.
 | `MaxTenuringThreshold=0` | 57, 613, 44 |
 
 With two collector threads, a goal of 30 ms promoted more and paused for up to 145 ms, and a first heap of 1 GiB for up to 210 ms. The long pauses did not follow the bytes
-copied. While the old generation grew, 10 MB took 40 to 145 ms, and later 25 MB took 10. I take that for these VMs' first touch of a page, but did not prove it.
+copied. While the old generation grew, 10 MB took 40 to 145 ms, and later 25 MB took 10. It is these VMs' first touch of a page. With a heap that was touched at the start,
+12 nodes had no pause over 50 ms in four minutes, against 23, and 48 nodes had 6 against 173. That adds over 1.5 s a GB to every start there, so it is not the default.
