@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Screens implements AutoCloseable {
     private static final int WORN_BITS_EACH = 7;
+    /** With fewer, even a complete screen is worse than one of the tail alone, since its chains are long. */
+    private static final int USELESS_BITS_EACH = 4;
     /** Just after a seal, when a change of screens costs least, it does not wait for as much wear. */
     private static final int DUE_BITS_EACH = 9;
 
@@ -67,7 +69,8 @@ final class Screens implements AutoCloseable {
     /** Makes a screen of the tail, unless it has one that serves. */
     Chains ready() {
         askedOfLate = true;
-        if (chains == null || (afterIndex != ALL && chains.screen().hasFewerBitsEach(WORN_BITS_EACH))) {
+        int leastBits = leading && afterIndex == ALL ? USELESS_BITS_EACH : WORN_BITS_EACH;
+        if (chains == null || chains.screen().hasFewerBitsEach(leastBits)) {
             long newest = Volume.segmentsOf(volumes.tabled()).stream()
                     .mapToLong(segment -> segment.key().afterIndex() + 1)
                     .reduce(ALL, Math::max);

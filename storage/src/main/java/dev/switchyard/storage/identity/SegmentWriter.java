@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Writes and deletes a store's files in the background. What cannot be written stays in memory, up to a limit. */
 final class SegmentWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-    private static final long MAX_UNWRITTEN_ENTRIES = 12_000_000;
+    private static final long MAX_UNWRITTEN_ENTRIES = 9_000_000;
 
     /** One item, so that no file can go before the folder says why: a restart would take the gap for damage. */
     private record Expired(List<Path> files, Extent note) {}

@@ -238,7 +238,7 @@ class DiskIdentityStoreTest {
     void aDiskThatKeepsRefusingStopsTheStoreInsteadOfFillingMemory() throws IOException {
         try (DiskIdentityStore store = open(null, -1)) {
             Folders.delete(root.resolve("cache"));
-            assertThatThrownBy(() -> IntStream.range(0, 200).forEach(i -> load(List.of(store), i, 100_000, 200)))
+            assertThatThrownBy(() -> IntStream.range(0, 200).forEach(i -> load(List.of(store), i, 50_000, 200)))
                     .hasMessageContaining("cannot write identities");
         }
     }
@@ -380,6 +380,25 @@ class DiskIdentityStoreTest {
                 while (!background.isEmpty()) {
                     background.remove().run();
                 }
+            }
+        }
+    }
+
+    /** Its chains would otherwise grow with the tail, and each look-up would walk thousands of links. */
+    @Test
+    void aScreenThatNothingRebuildsIsReplacedBeforeItIsOverfull() {
+        SplittableRandom random = new SplittableRandom(7);
+        try (Tail tail = new Tail();
+                Screens screens = new Screens(new Volumes(List.of(), tail), tail)) {
+            for (int entry = 0; entry < 100; entry++) {
+                Fingerprints batch = new Fingerprints();
+                IntStream.range(0, 10_000).forEach(i -> batch.add(random.nextLong(), random.nextLong()));
+                screens.follow(batch);
+                tail.add(batch.size(), EventTimes.ANY);
+                if (entry >= 50) {
+                    screens.lead();
+                }
+                assertThat(screens.ready().screen().memoryBytes()).isGreaterThanOrEqualTo(tail.size() / 2);
             }
         }
     }
