@@ -1,5 +1,7 @@
 # Identities in volumes
 
+How volumes are filled and indexed was later [changed, for less CPU](identity-cost.md).
+
 ## The problem
 
 The [rings](identity-growth.md) took 5.5 bytes an identity on each of three replicas, which was half of Meterline's memory. A start

@@ -47,8 +47,9 @@ The VM's disk is quick, and may be cached by its host. A slow disk was not tried
 ## Checks
 
 The simulator's replicas each forget at their own pace, and its searches take up to 1.5 s. Of 100 seeds, `TooLateIsCertain` failed 90
-when the flag was never set, 66 when a run did not wait for its search, and 30 when a file's range left out late events. The simulator has
-its own small store; the real one is checked against a model through restarts, snapshots and damage.
+when the flag was never set, 66 when a run did not wait for its search, and 30 when a file's range left out late events. Those seeds ran
+a small model of the store. Every 25th now runs the real one on files, at 1.4 times the cost, and 17 of 20 such seeds failed when a new leader's screen was taken
+for complete. They did not notice a start from files after a gap, which is left to the store's own model test.
 
 ## What went wrong
 
