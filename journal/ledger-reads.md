@@ -103,5 +103,5 @@ Each step was timed under small senders on one 8-core VM, for 1,888 reads:
 | All | 5.8 | 33.3 |
 
 I expected one slow step, and there is none. At 20 reads a second the path is cold in every cache. A binary query, epochs that are encoded once and a header that is written by hand took the
-median from 6.5 to 5.8. Grouping rows outside the ledger's lock, and a quorum check that no longer waits for committed entries to be applied, are for the tail. The first did not move it. The
-second came after this run. Each node stood still for collections about 1% of the time, mostly for 3 to 16 ms and at worst for 110, and a read crosses two or three. That alone sets a p99 near 30 ms on such a machine.
+median from 6.5 to 5.8. Grouping rows outside the ledger's lock, and a quorum check that no longer waits for committed entries to be applied, are for the tail. The first did not move it, and with
+both it was still 33 ms. Fifteen minutes into a run with real windows and no ramp, it was 11.5. Each node stood still for collections about 1% of the time, mostly for 3 to 16 ms and at worst for 110, and a read crosses two or three. That alone sets a p99 near 30 ms on such a machine.

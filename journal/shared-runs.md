@@ -41,8 +41,8 @@ differing guarded window took the slow one, and nearly every block was a shared 
 
 ## Results
 
-`bench --load small-senders --windows 10s,20s --seconds 20` on one 8-core VM, one run each, in ns an event by thread over three nodes. All but the last ran under a profiler, which adds
-perhaps a third. Other parts of the node changed between the runs too.
+`bench --load small-senders --windows 10s,20s --seconds 20` on one 8-core VM, one run each, in ns an event by thread over three nodes. The first three ran under a profiler, and the first had 12% of its CPU stolen.
+The last two ran in turn, and are the fair pair. Other parts of the node changed between the runs too.
 
 | | Merges | Sealer | Whole windows | Ledger's thread | Final p99, ms | Read p50/p99, ms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -50,10 +50,15 @@ perhaps a third. Other parts of the node changed between the runs too.
 | Shared runs, late merges, digests, a quicker sort and JSON | 0 | 504 | 921 | 153 | 256 | 9.7/68 |
 | Less garbage, rarer snapshots | 0 | 370 | 927 | 117 | 122 | 6.5/33 |
 | The same with cheaper reads of a tenant, and no profiler | 0 | 304 | 559 | 91 | 136 | 6.3/35 |
+| Before, with no profiler | 604 | 320 | 995 | 184 | 439 | 6.1/168 |
+| Now, with packed snapshots | 0 | 283 | 633 | 83 | 116 | 5.4/33 |
 
-Applying entries, which is on another thread, fell from 3.8% of the profile to 1.3%. Like for like the whole is a little over half of what it was, so **a third is missed.** What is left is
+Applying entries, which is on another thread, fell from 3.8% of the profile to 1.3%. With small reads, the fair pair gives 2,260 ns and 1,114. That is half, so **a third is missed.** What is left is
 the sealer's sum on three replicas, LZ4, and `bench` reading each window whole between two and three times.
 For Meterline's load at 600,000 events/s these threads, RocksDB's and those of small reads fell from 400 ns to 272, and final p99 from 292 ms to 126. The huge tenant's was 250.
+
+With real windows (`1m,1h`, 15 minutes of lateness, no ramp), in minutes 15 to 18 of small senders, the same threads took 861 ns: merges 259, the sealer 224 and whole windows 210.
+Three windows were final within 87 ms, and 4,265 reads of a tenant took 4.0 ms at the median and 11.5 at p99. No hour closed in that run.
 
 [`RowBench`](shared-runs/RowBench.java) gives each stage's own gain, in CPU ns a row. Two runs each, in turn, on a busy machine:
 
