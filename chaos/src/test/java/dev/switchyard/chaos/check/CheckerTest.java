@@ -19,6 +19,7 @@ import dev.switchyard.client.api.Changes;
 import dev.switchyard.client.api.Changes.Change;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
@@ -153,6 +154,27 @@ class CheckerTest {
         record.add(new Entry.StatusRead(later, 1, nowS, false, true, Map.of(), first.loggedAtS() + forgottenS));
 
         assertThat(Checker.check(record).broken().containsKey(Promise.VERDICTS)).isEqualTo(caught);
+    }
+
+    @Test
+    void anEarlyEventIsRememberedForLatenessAfterItsOwnTime() {
+        Settings settings = ((Entry.Start) real.get(0)).settings();
+        Entry.Identity usual = accepted().attempts().get(0).event().identity();
+        long firstS = accepted().attempts().get(0).loggedAtS() + 3600;
+        long againS = firstS + settings.latenessS() + settings.maxFutureS() - 3; // The checker has that much slack.
+        for (long nowS = firstS; nowS <= againS; nowS++) {
+            boolean ours = nowS == firstS || nowS == againS;
+            Entry.Event event = new Entry.Event(
+                    new Entry.Identity(usual.tenant(), usual.meter(), "early", ours ? "x" : "" + nowS),
+                    Instant.ofEpochSecond(nowS == firstS ? nowS + settings.maxFutureS() : nowS),
+                    BigDecimal.ONE);
+            Span span = new Span(nowS * 1_000_000, nowS * 1_000_000 + 1);
+            record.add(new Send(span, "", 0, List.of(new Attempt(event, Verdict.ACCEPTED, nowS, false))));
+        }
+        Span later = new Span((againS + 5) * 1_000_000, (againS + 5) * 1_000_000 + 1);
+        record.add(new Entry.StatusRead(later, 1, againS, false, true, Map.of(), firstS + 1));
+
+        assertThat(Checker.check(record).broken()).containsKey(Promise.VERDICTS);
     }
 
     @Test
