@@ -68,7 +68,7 @@ then halved the rate, and the Java client fell up to 50 s behind.
 | Gaps of 9 and 15 s after a kill | Two logs had the same three nodes, and one of those also led the ledger at 100% CPU. | A replica of the ledger counts as two. |
 | Meterline fell behind with CPU to spare | A new leader with 15 minutes of identities judged slowly until it had built its screen. | It screens the newest first, and slow reads leave the log's thread. |
 | Windows 10 to 22 s late after a change of leader | Probably three or four cold workers that replay at once on one core. | Workers start more cheaply. Serving owners first was not built. |
-| 121 s without acks after all lost power | Every group had a leader within 25 s, and then 31 elections followed on saturated cores. | |
+| 121 s without acks after all lost power | Every group had a leader within 25 s, but saturated cores then lost them: 31 elections in all. | |
 | An empty disk took minutes, and acks stalled meanwhile | Probably the copy of remembered identities, about 1 GB a log. | |
 
 ## Meterline in full

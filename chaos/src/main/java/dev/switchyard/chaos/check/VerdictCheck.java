@@ -130,7 +130,8 @@ final class VerdictCheck {
         Map.Entry<Long, Long> since =
                 rememberedSinceS.ceilingEntry(resend.span().endS() + STATUS_LAG_S);
         return resend.attempt().event().time().isAfter(first.attempt().event().time())
-                && !isRemembered(Math.max(loggedAtS, first.attempt().event().time().getEpochSecond()), resend)
+                && !isRemembered(
+                        Math.max(loggedAtS, first.attempt().event().time().getEpochSecond()), resend)
                 && since != null
                 && loggedAtS < since.getValue();
     }
