@@ -73,10 +73,17 @@ Three cold one-core nodes with TLS met 400,000 or 450,000 bare events a second f
 | Everything, and inlined calls are not counted (`-XX:-C1ProfileInlinedCalls`) | 9 | 0.9 | 2.0 | 6.4 |
 | That, and only listed packages | 6 | 1.2 | 1.5 | 3.8 |
 
-Not counting cost nothing once warm, and is the one to try next on larger nodes. At nice 0, a run's median ack was 98 to 190 ms, against 70 to 82.
+At nice 0, a run's median ack was 98 to 190 ms, against 70 to 82.
 
 I had first removed the list, since with the count C2's first minute cost little more without it: 6.8 against 6.7 CPU-seconds with bare events, and 7.8 against 5.9 with JSON. Warm, the list
 makes the peers' thread a quarter dearer. But those nodes were not saturated. So one core has a list again, now mostly of packages. Two cores were not measured, and get the usual options.
+
+## A cold cluster is still slow
+
+Three cold nodes and a cold generator shared eight cores, at 800,000 of Meterline's events a second. The worst ack p99 was 3.0 and 3.1 s, and had not recovered after 12 s. Not counting inlined
+calls gave 2.9 and 3.0 s, no inlining in the quick compiler 2.6 and 2.9, and both 2.4 and 3.4. So neither is used. The generator's share of that is not known.
+
+With C2 switched off, reads through a `VarHandle` were half of a node's samples, hash4j's included. Through `Unsafe` such a read takes 5.5 ns while profiled, instead of 18. That was not tried in a node.
 
 ## The older options, measured again
 

@@ -87,6 +87,9 @@ that was not built.
   | One read buffer, on the ledger's leader | 147 | 74 | 156 | 82 |
   | That, and native epoll | 143 | 63 | 151 | 65 |
 
+- **[More rounds in a beat](one-loop/more-rounds.patch) under a heavy load.** At 2M events/s, I reckon that a leader needs longer than the 10 ms before its cut to judge what a round
+  brings. Of six runs, five were overloaded or still behind from their cold start, so this is neither shown nor refuted, and is not used.
+
 ## Wrong guesses and bugs
 
 - I expected garbage and copies to be most of the cost of large requests. Wake-ups and the kernel mattered more.
