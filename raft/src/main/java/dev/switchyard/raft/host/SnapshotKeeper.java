@@ -143,8 +143,14 @@ final class SnapshotKeeper {
         Path draft = new SnapshotCopy(replica.host().peers(), offer, engine.snapshots()).run();
         if (lacks(engine, manifest)) {
             // A log that holds the snapshot's last entry may go on to later ones that this replica has acknowledged.
-            replica.restartIfRunning(
-                    engine, () -> engine.snapshots().publish(draft, manifest, !engine.holds(manifest.last())));
+            replica.restartIfRunning(engine, () -> {
+                boolean replacesLog = !engine.holds(manifest.last());
+                engine.snapshots().publish(draft, manifest, replacesLog);
+                if (replacesLog) {
+                    // What it held past that entry was never committed, so the gate must not take it for lost.
+                    replica.promises().noteLog(manifest.last());
+                }
+            });
         }
         Disk.delete(draft);
     }
