@@ -46,6 +46,7 @@ final class Appender extends LogAppenderBase {
     private boolean sendingEntries;
     private int openHeartbeats;
     private long lastSentNs;
+    private long lastAnsweredNs = System.nanoTime();
     private volatile boolean onceQuick;
     private volatile int lateTicks;
 
@@ -112,6 +113,10 @@ final class Appender extends LogAppenderBase {
     synchronized void tick() {
         if (!isRunning()) {
             return;
+        }
+        if (engine.coldStart().excuses(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastAnsweredNs))) {
+            // Both Ratis and Abdication go by this time.
+            follower.updateLastRpcResponseTime();
         }
         lateTicks = Math.min(lateTicks, OwnLink.SLOW_TICKS) + 1;
         // An answer to entries waits for a sync, so only a heartbeat can tell a slow link from a slow disk.
@@ -237,6 +242,7 @@ final class Appender extends LogAppenderBase {
             return;
         }
         follower.updateLastRpcResponseTime();
+        lastAnsweredNs = System.nanoTime();
         if (sendingEntries || first != follower.getNextIndex()) {
             return; // A heartbeat that entries have overtaken.
         }

@@ -63,7 +63,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (request.getPreVote()) {
-            waitWhile(() -> !replica.mayStand());
+            waitWhile(() -> !replica.mayStand() || replica.running().inbound().excusesLeader());
         }
         RequestVoteReplyProto refusal = refusal(replica.gate(), request);
         if (refusal != null) {
@@ -74,6 +74,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
             waitWhile(() -> reports.stream().anyMatch(this::yieldsTo));
         }
         if (!request.getPreVote()) {
+            replica.running().noteElection();
             replica.promises().noteTerm(request.getCandidateTerm());
         }
         RequestVoteReplyProto reply = askForVote(request);
@@ -117,7 +118,8 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
 
     private boolean yieldsTo(Report peer) {
         Engine engine = replica.running();
-        boolean patient = engine.inbound().silentMs() < RatisSettings.RIVAL_PATIENCE_MS
+        boolean patient = engine.inbound().silentMs()
+                        < RatisSettings.RIVAL_PATIENCE_MS + (engine.coldStart().lasts() ? ColdStart.SILENCE_MS : 0)
                 || (replica.awaitsFirstLeader() && peer.leaderLost());
         return patient && goesFirst(replica.group(), peer, engine.report());
     }

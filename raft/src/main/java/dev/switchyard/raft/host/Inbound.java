@@ -127,6 +127,9 @@ final class Inbound {
 
     CompletableFuture<RequestVoteReplyProto> vote(RequestVoteRequestProto request) {
         return engine.replica().host().inBackground(() -> {
+            if (!request.getPreVote()) {
+                engine.noteElection();
+            }
             RequestVoteReplyProto refusal = Elections.refusal(engine.replica().gate(), request);
             RequestVoteReplyProto reply =
                     refusal != null ? refusal : engine.server().requestVote(request);
@@ -165,6 +168,11 @@ final class Inbound {
     /** Also true until it has heard the first. */
     boolean hasGivenUpLeader() {
         return givenUpAtNs == heardNs;
+    }
+
+    /** Whether its leader is silent, but not for long enough yet. */
+    boolean excusesLeader() {
+        return !hasGivenUpLeader() && engine.coldStart().excuses(silentMs());
     }
 
     boolean hearsLeader() {

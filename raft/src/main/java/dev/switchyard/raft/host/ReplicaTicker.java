@@ -157,7 +157,9 @@ final class ReplicaTicker {
         long lastHeardNs = engine.inbound().heardNs();
         silentTicks = lastHeardNs == heardNs ? silentTicks + 1 : 0;
         heardNs = lastHeardNs;
-        if (silentTicks == SILENT_TICKS_TO_STAND) {
+        if (silentTicks == SILENT_TICKS_TO_STAND && engine.inbound().excusesLeader()) {
+            silentTicks--;
+        } else if (silentTicks == SILENT_TICKS_TO_STAND) {
             giveUpLeader();
         }
     }

@@ -47,6 +47,7 @@ final class Hosts implements AutoCloseable {
     private final Set<String> isolated = ConcurrentHashMap.newKeySet();
     private final Set<String> deaf = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> delaysMs = new ConcurrentHashMap<>();
+    private volatile CompletableFuture<Void> flowing = CompletableFuture.completedFuture(null);
     private final Set<String> mute = ConcurrentHashMap.newKeySet();
     final AtomicInteger votesAskedByTheDeaf = new AtomicInteger();
     private final Map<String, ListMachine.Hindrances> hindrances = new ConcurrentHashMap<>();
@@ -108,7 +109,7 @@ final class Hosts implements AutoCloseable {
         return new Rpc() {
             @Override
             public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
-                CompletableFuture<Bytes> reply = rpc.call(address, method, timeout, body);
+                CompletableFuture<Bytes> reply = flowing.thenCompose(open -> rpc.call(address, method, timeout, body));
                 int delayMs = delayMs(name, address);
                 if (delayMs > 0) {
                     return reply.thenApplyAsync(
@@ -126,6 +127,13 @@ final class Hosts implements AutoCloseable {
                 rpc.close();
             }
         };
+    }
+
+    /** No call leaves any node for that long, and no connection closes. It blocks. */
+    void stallAll(int millis) {
+        flowing = new CompletableFuture<>();
+        sleep(millis);
+        flowing.complete(null);
     }
 
     /** Holds up the replies between this node and the others. */

@@ -121,6 +121,29 @@ class StallTest {
     }
 
     @Test
+    void groupThatHasJustRestartedSitsOutAStallButStillReplacesALostLeader() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.stopAll();
+            for (String name : ABC) {
+                hosts.start(name);
+            }
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            long term = hosts.status("a").term();
+            hosts.stallAll(2_500);
+            hosts.append(1, 100);
+            assertThat(hosts.status("a").term()).isEqualTo(term);
+
+            hosts.deafen(hosts.leader());
+            await(
+                    "another leads",
+                    () -> ABC.stream().anyMatch(name -> hosts.status(name).term() > term));
+        }
+    }
+
+    @Test
     void leaderThatWasElectedOnSlowLinksStays() throws IOException {
         try (Hosts hosts = new Hosts(root)) {
             ABC.forEach(name -> hosts.delay(name, 170));
