@@ -26,7 +26,8 @@ So a follower can afford no random access at all, and a leader one.
 - **Tables are merged, not filled.** Past 20 to 32 tables, some neighbours become one, from their files. Only those are stored.
 - **A leader's one miss does two jobs.** Each line of its screen also holds the heads of two hash chains through the unsorted tail. A follower has no such index.
 - **A new leader screens in two steps:** the newest quarter, which has most of the tables, and then all.
-- **Reads leave the log's thread while they average over 50 µs.** A restarted node with a cold page cache had been seen to answer no batch for 90 s, with its CPU idle.
+- **Reads leave the log's thread while they average over 50 µs.** A restarted node with a cold page cache had been seen to answer no batch for 90 s, while that thread
+  mostly waited. The switch is tested with a false clock; its gain on a cold disk was not measured.
 
 ## Measured
 
@@ -61,7 +62,7 @@ page cache; from a disk they take as long as reading 11 bytes an identity. A sta
 | Keep the blocks and tables, but load a batch's lines first, use larger files, and build each table at once (`scatter/`, `lines/`) | **None.** `bare` was 821, and a steady follower 103 against 70. Dropped. |
 | The two sorts, the new table and the chains | `bare` 693 to 378, Meterline 730 to 297. They were not built apart. |
 | Link an event when it is screened, not when it is claimed (`second-visit/`) | Linking fell from 43 to 5 on `bare`, and from 26 to 6 on Meterline. It also made undoing a lost claim unnecessary. |
-| A screen of 16 bits each, not 13 | A steady leader's background fell from 64 to 32, for 0.4 bytes. The machine was also quieter. |
+| A screen of 16 bits each, not 13 | A steady leader's background fell from 64 to 32, for 0.4 bytes. The machine was also quieter, and a roomy screen from the growing phase lasted longer. |
 | Merge tables of like size, and allow more of them | At 420 million a follower fell from 92 to 70, and wrote 14.3 bytes, not 16.1. |
 
 `merge_policy.py` counts how often a steady store reads each identity for merges:
@@ -77,7 +78,7 @@ page cache; from a disk they take as long as reading 11 bytes an identity. A sta
 - **Loading lines first would make a scatter cheap.** It moved the wait into the loads: 26 ns an identity, with only 4,096 places to write.
 - **A line that was just loaded is free to visit again.** It cost 5 to 9 ns in runs of 500, and 40 in runs of 15,000. The likely cause is the TLB; that was not measured.
 - **The cheapest merge is the best.** It keeps taking the table that it has just made. A benchmark with one file a generation hid that.
-- **A screen that is never rebuilt is only slower.** With chains it is quadratic. One node spent 15 s of 20 walking them, and only one run in seven showed it. By reading, a
+- **A screen that is never rebuilt is only slower.** With chains it is quadratic. One node spent 15 s of 20 walking them, and only one run in eight showed it. By reading, a
   follower's rehearsal had kept the smallest screen. Now any overfull screen is replaced at once by one of the tail alone.
 - **The design would be smaller.** The package grew from 3,900 lines to 4,500.
 
