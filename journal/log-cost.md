@@ -37,7 +37,7 @@ the defaults takes 0.28 cores in its second minute, 0.12 of it still compiling, 
 
 Reasoned only: sending to one follower at once and to the other every 200 ms would save a quarter of the fixed cost. But the other is what hides a
 follower's pause, and only the first could win an election. A beat of 60 ms saves a sixth, out of the 20 ms that the ack p99 has to spare.
-Ratis truncates a log file when it opens and closes it, so files cannot be recycled.
+Ratis truncates a log file when it opens and closes it, so files cannot be recycled. [A log of our own](own-log.md) came later.
 
 ## Earlier mechanisms, measured again
 

@@ -79,7 +79,7 @@ The first showed only once each seed drew its own rates of faults and elections.
 In 200,000 seeds the gate now lost nothing, and always recovered with three machines. In one of them a restart waited for nothing: the replica had begun a start on another
 machine, of which only one peer had heard.
 
-Each flaw below leaves out or overrides one call to the gate. The test demands that each is caught.
+Each flaw below leaves out or overrides one call to the gate. The test demands that each is caught. These counts date from before two followers could commit without the leader's disk; the 200,000 seeds ran after.
 
 | Flaw | Of 20,000 seeds, those that lost a committed entry or had two leaders | Those caught only by a rule on waiting |
 | --- | --- | --- |
