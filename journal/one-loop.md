@@ -107,3 +107,12 @@ answers, that log's events end as `UNKNOWN`. A failover is shorter, and with the
 `one-loop/StalledLogs.java` sent to 10 logs on five nodes, of which two were then frozen. After a pause of under 6 s, 63,000 events a second
 were accepted and 25,000 were unknown. With `waitForStalledLogs(true)` it was none of either, as before. The price is that a caller must resend those
 events, sooner than `giveUpAfter`. The connectors and the load generator can wait, and so they do.
+
+## A leader that never catches up
+
+Cold clusters at 2M events a second fell far behind, and some acknowledged nothing for 10 s. That was probably a stall in the identity store, but reading the router for it showed a second way there.
+A gateway gives up on a run after 5 s, and it then freed that run's
+share of its window, though the leader still had it queued. A leader takes up to 256 MiB. Once its queue was over 5 s long, every verdict was for an attempt that had been given up, and the resends kept the queue long.
+
+`SendWindow` now counts a run until its answer comes, and halves when verdicts take over half of the patience. In `SlowLeaderTest`, none of a slow leader's verdicts reached a sender before, and now over nine tenths
+do. With a window that always grew back by doubling, it was half. That test is a simulation: no real cluster was seen in this state.

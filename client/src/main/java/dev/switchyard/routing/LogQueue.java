@@ -38,12 +38,12 @@ final class LogQueue {
     final LogProgress progress = new LogProgress();
 
     private final RoutingPolicy policy;
+    private final SendWindow window;
     private final Set<Flight> flights = new LinkedHashSet<>();
     private final Queue<Chunk> again = new PriorityQueue<>(Comparator.comparingLong(chunk -> chunk.sequence));
     private final Deque<Resting> resting = new ArrayDeque<>();
     private @Nullable String leader;
     private long leaderSinceMs;
-    private long flyingBytes;
     private long pauseMs;
     private long pausedUntilMs;
     private Setback lastSetback = Setback.NO_LEADER;
@@ -67,6 +67,7 @@ final class LogQueue {
 
     LogQueue(int log, RoutingPolicy policy, AtomicLong routerBytes) {
         this.policy = policy;
+        window = new SendWindow(policy);
         group = GroupId.partition(log);
         intake = new Intake(routerBytes, policy.maxPartitionBytes());
     }
@@ -74,9 +75,11 @@ final class LogQueue {
     /** Gives up on what is overdue, takes back what an old leader holds, and hands out what can leave now. */
     void advance(@Nullable String newestLeader, long nowMs, Consumer<Flight> departures) {
         progress.waits(nowMs);
+        window.forgetLost(nowMs);
         if (newestLeader != null && !newestLeader.equals(leader)) {
             leader = newestLeader;
             leaderSinceMs = nowMs;
+            window.leaderChanged();
             pauseMs = 0;
             pausedUntilMs = 0;
         }
@@ -90,7 +93,7 @@ final class LogQueue {
         if (newestLeader != null && nowMs >= pausedUntilMs) {
             depart(newestLeader, nowMs, departures);
         }
-        if (flyingBytes >= policy.maxFlyingBytes()) {
+        if (window.isFull()) {
             giveUpOnWaiting(nowMs - policy.maxQueuedMs(), Setback.OVERLOADED);
         }
     }
@@ -154,25 +157,25 @@ final class LogQueue {
         long waitedMs = flights.isEmpty() ? 0 : nowMs - flights.iterator().next().sentMs;
         long gatherMs = Math.max(0, waitedMs - PROMPT_MS) / 4;
         // After a setback, one chunk at a time finds out whether the leader is back.
-        while (pauseMs == 0 ? flyingBytes < policy.maxFlyingBytes() : flights.isEmpty()) {
+        while (!window.isFull() && (pauseMs == 0 || flights.isEmpty())) {
             Chunk chunk = again.isEmpty() ? intake.takeGathered(gatherMs, nowMs) : again.remove();
             if (chunk == null) {
                 return;
             }
             Flight flight = new Flight(this, chunk, address, nowMs);
             flights.add(flight);
-            flyingBytes += chunk.size();
+            window.sent(flight);
             departures.accept(flight);
         }
     }
 
     private boolean land(Flight flight) {
-        boolean flying = flights.remove(flight);
-        flyingBytes -= flying ? flight.chunk.size() : 0;
-        return flying;
+        window.ended(flight);
+        return flights.remove(flight);
     }
 
     private void judged(Flight flight, byte[] codes, long loggedAtS, long nowMs) {
+        window.judged(flight, nowMs);
         if (!land(flight)) {
             return;
         }
@@ -206,7 +209,7 @@ final class LogQueue {
 
     private void recall(Predicate<Flight> which) {
         for (Flight flight : flights.toArray(Flight[]::new)) {
-            if (which.test(flight) && land(flight)) {
+            if (which.test(flight) && flights.remove(flight)) {
                 lastSetback = Setback.UNCONFIRMED;
                 resendOrGiveUp(flight.chunk, Setback.UNCONFIRMED);
             }

@@ -33,4 +33,9 @@ public record RoutingPolicy(
     long maxQueuedMs() {
         return resendsAll ? patienceMs : patienceMs * 2 / 5;
     }
+
+    /** A verdict that takes longer may come after its events were given up. */
+    long maxFlightMs() {
+        return patienceMs / 2;
+    }
 }

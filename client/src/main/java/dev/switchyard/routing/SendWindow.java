@@ -1,0 +1,75 @@
+package dev.switchyard.routing;
+
+import dev.switchyard.routing.LogQueue.Flight;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Bounds what a log's leader has to judge for one router. A leader that holds more than it can judge in time answers only
+ * attempts that were given up. Their senders then try again, and it never catches up.
+ */
+final class SendWindow {
+    private static final int SLOW_GROWTH = 8;
+    private static final int LOST_AFTER_PATIENCES = 6;
+
+    private final RoutingPolicy policy;
+    /** Those that were given up too, since the leader still works on them. */
+    private final Set<Flight> unanswered = new LinkedHashSet<>();
+
+    private long unansweredBytes;
+    private long limitBytes;
+    private long cutMs = Long.MIN_VALUE;
+
+    SendWindow(RoutingPolicy policy) {
+        this.policy = policy;
+        limitBytes = policy.maxFlyingBytes();
+    }
+
+    boolean isFull() {
+        return unansweredBytes >= limitBytes;
+    }
+
+    void sent(Flight flight) {
+        unanswered.add(flight);
+        unansweredBytes += flight.chunk.size();
+    }
+
+    /** For an attempt that has an answer of any kind, or has failed. */
+    void ended(Flight flight) {
+        unansweredBytes -= unanswered.remove(flight) ? flight.chunk.size() : 0;
+    }
+
+    /** The limit halves if verdicts come too late for events that have also queued here, and else grows back. */
+    void judged(Flight flight, long nowMs) {
+        if (!unanswered.contains(flight)) {
+            return;
+        }
+        long tookMs = nowMs - flight.sentMs;
+        if (tookMs < policy.maxFlightMs()) {
+            // A whole chunk each time doubles the limit in a round trip, and so could quadruple the wait before it
+            // shows.
+            int gainBytes = flight.chunk.size() / (tookMs < policy.maxFlightMs() / 4 ? 1 : SLOW_GROWTH);
+            limitBytes = Math.min(policy.maxFlyingBytes(), limitBytes + gainBytes);
+        } else if (flight.sentMs >= cutMs) {
+            limitBytes = Math.max(Chunk.MAX_BYTES, limitBytes / 2);
+            cutMs = nowMs;
+        }
+    }
+
+    /** So that answers which never come cannot shut the window for good. */
+    void forgetLost(long nowMs) {
+        while (!unanswered.isEmpty()) {
+            Flight oldest = unanswered.iterator().next();
+            if ((nowMs - oldest.sentMs) / LOST_AFTER_PATIENCES < policy.patienceMs()) {
+                return;
+            }
+            ended(oldest);
+        }
+    }
+
+    void leaderChanged() {
+        unanswered.clear();
+        unansweredBytes = 0;
+        limitBytes = policy.maxFlyingBytes();
+    }
+}
