@@ -18,12 +18,17 @@ written before any code.
 | | [Last seconds](last-seconds.md) | What made a patch, a power cut and the worst failovers slow? |
 | | [Headroom](headroom.md) | Why did a cluster with idle cores fall behind, and who should win an election? |
 | | [The log's cost](log-cost.md) | What does an entry cost with a few logs, and which old mechanisms still gain? |
+| | [A log of our own under Ratis](own-log.md) | What does writing past the page cache save, and which reflection is still needed? |
+| | [Stepping aside](stepping-aside.md) | When should a leader give up, and how soon can a new group elect one? |
+| | [A node's start](node-start.md) | Where do its fixed seconds go? |
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
 | | [Hour ownership](hour-ownership.md) | One rule for every size, or hours as sums of minutes? |
 | | [Log time](log-time.md) | What is the time when one clock is wrong, or all jump? |
 | | [A dead node's name](dead-name.md) | Why did DNS stop acks? |
 | | [Replica placement](replica-placement.md) | How are replicas moved without a stored plan? |
+| | [Leaders follow load](leaders-follow-load.md) | How is a slow machine relieved without flapping? |
+| | [Room for replicas](room-for-replicas.md) | How does control know where a rebuild fits? |
 | Ramps | [Bucket choice](bucket-choice.md) | Which buckets make 1% of the events? |
 | | [Ramp guard](ramp-guard.md) | When is a candidate bad, and its machine not to blame? |
 | | [Guarded sealing](guarded-sealing.md) | How does a bad version never reach an invoice, and what does that cost? |
@@ -32,6 +37,7 @@ written before any code.
 | | [Lanes and cursors](lanes-and-cursors.md) | How does a shadow or a standby never hold a window up? |
 | Events | [CloudEvents decoder](cloudevents-decoder.md) | Jackson, or a scanner of our own? |
 | | [Event columns](event-columns.md) | In what form does an event go from JSON to the log and to a job? |
+| | [The second scan](second-scan.md) | Should a leader scan `data` again, and a follower hash again? |
 | | [Misread input](misread-input.md) | Where is an amount looked for, and where are a client's bytes judged? |
 | | [Parked events](parked-events.md) | How do events from fast clocks take bounded memory? |
 | | [Refusals](refusals.md) | How does a refused event outlive the node that refused it? |
@@ -39,6 +45,7 @@ written before any code.
 | | [Identity store](identity-store.md) | Full fingerprints in memory, or short tags confirmed on disk? |
 | | [Identity growth](identity-growth.md) | How does the index stay under 6 bytes while it grows? |
 | | [Identity volumes](identity-volumes.md) | How do three replicas take 11 bytes, and start without building an index? |
+| | [Identity cost](identity-cost.md) | How does a follower remember an identity with no cache miss, and a leader with one? |
 | | [Long memory](long-memory.md) | How is "too late" certain, when each replica forgets as its room runs out? |
 | | [Memory limit](memory-limit.md) | What happens when identities do not fit? |
 | | [Connection rush](connection-rush.md) | How does a node stay reachable while thousands connect? |
@@ -47,6 +54,8 @@ written before any code.
 | Speed | [Cost per event](cost-per-event.md) | What halved the baseline's cost, and what did not? |
 | | [Real traffic](real-traffic.md) | What does Meterline's load cost now, and why is it not six times cheaper? |
 | | [Worker feed](worker-feed.md) | What does a worker cost, and why is a ramp dearer? |
+| | [Worker tallies](worker-tallies.md) | What halved the workers' cost, and what do other aggregates cost beside sums? |
+| | [Compilers](compilers.md) | Why did compiling take a ninth of the CPU, and what suits one core? |
 | | [Client data](client-data.md) | How does the Java client write `data` without garbage? |
 | | [Tenant spread](tenant-spread.md) | Over how many partitions does a tenant spread? |
 | | [One loop](one-loop.md) | How many threads does a request need, and when do they wake? |
@@ -54,6 +63,7 @@ written before any code.
 | | [Pauses](pauses.md) | Which collector, and which settings? |
 | Totals | [Ledger reads](ledger-reads.md) | What do linearizable reads cost, and what bounds the ledger's memory? |
 | | [Row store](row-store.md) | How does the ledger hold more rows than its heap, and cheaply? |
+| | [Shared runs](shared-runs.md) | How often must the ledger touch a row? |
 | | [Large replies](large-replies.md) | How are millions of rows sent to a slow reader? |
 | | [Rows](rows.md) | How does one row hold any aggregate, at no cost to sums? |
 | | [Hostile jobs](hostile-jobs.md) | How does a job's mistake stop only its version? |

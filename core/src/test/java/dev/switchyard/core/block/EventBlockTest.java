@@ -122,6 +122,46 @@ class EventBlockTest {
     }
 
     @Test
+    void theChosenEventsOfWholeRunsComeBackThoughTheirShapesAreMixedAndSomeAreDamaged() {
+        Random random = new Random(5);
+        ScannedRun run = new ScannedRun(KEY);
+        Dictionary names = Dictionary.empty();
+        for (int blocks = 0; blocks < 100; blocks++) {
+            List<Sample> written = new ArrayList<>();
+            for (int runs = random.nextInt(4); runs > 0; runs--) {
+                int variety = random.nextInt(20);
+                List<Sample> sent = events.next(1 + random.nextInt(500), 300, 1000).stream()
+                        .map(event -> new Sample(
+                                event.tenant(),
+                                event.meter(),
+                                event.source(),
+                                event.id(),
+                                event.timeNanos(),
+                                event.value(),
+                                anyRest(random, variety)))
+                        .toList();
+                int[] chosen = IntStream.range(0, sent.size())
+                        .filter(event -> random.nextInt(4) > 0)
+                        .toArray();
+                run.scan(Bytes.of(RandomEvents.encode(sent).copy()), new Fingerprints());
+                writer.number(run);
+                writer.add(run, chosen, chosen.length);
+                Arrays.stream(chosen).mapToObj(sent::get).forEach(written::add);
+            }
+            EventBlock block = writer.take(blocks % 9 == 8).copy();
+            names = names.with(block);
+
+            assertHolds(new BlockReader(block, names), written);
+        }
+    }
+
+    /** A tenth are cut short, some to nothing. */
+    private static String anyRest(Random random, int variety) {
+        String rest = object(random, variety, 0);
+        return random.nextInt(10) > 0 ? rest : rest.substring(0, random.nextInt(2) * random.nextInt(rest.length()));
+    }
+
+    @Test
     void aColumnOfAnyWidthAndUnitGivesBackItsNumbers() {
         Random random = new Random(4);
         NumberColumn column = new NumberColumn();
