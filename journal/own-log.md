@@ -76,7 +76,7 @@ So reflection remains, in one file. No reflection at all would mean Ratis's own 
 
 - **Sending to one follower at once and to the other every 200 ms** ([patch](log-cost/lazy-follower.patch)). At 200,000 events/s it took the writers from 492 ns to 379 and the network threads from
   1,121 to 1,053, while collections rose by 88. That is about 2% of the cost, before the timer that it would need to hide a follower's pause.
-- **A beat of 40 ms, not 50.** At 800,000 events/s it cost 3.64 against 3.51, and the ack p50 was 62 ms against 58. The machine was too near its limit to show a gain.
+- **A beat of 40 ms, not 50.** At 800,000 events/s it cost 3.64 against 3.51, and the ack p50 was 62 ms against 58. The machine was too near its limit to show a gain. Routers also kept their own period of 25 ms, which does not divide 40, so the try proves little.
 
 ## What is left
 

@@ -23,7 +23,12 @@ abstract class ClusterCommand implements Subcommand {
         if (nodes.isEmpty()) {
             nodes = cluster.eachNode();
         }
-        return Operator.connect(nodes);
+        return Operator.connect(nodes, tries());
+    }
+
+    /** How often to ask nodes that stay silent. */
+    int tries() {
+        return 1;
     }
 
     int execute(Command command) {

@@ -42,8 +42,22 @@ final class Operator {
     /**
      * Asks all nodes for their status, and takes the first that is in touch with control, or else any that answers. A
      * command is sent only once, and a frozen or cut-off node would leave its outcome unknown.
+     *
+     * @param tries how often to ask while the nodes stay silent
      */
-    static Operator connect(List<ClusterApi> nodes) {
+    static Operator connect(List<ClusterApi> nodes, int tries) {
+        long beganNs = System.nanoTime();
+        try {
+            return probe(nodes);
+        } catch (Failure noAnswer) {
+            if (tries == 1 || System.nanoTime() - beganNs < PROBE_TIMEOUT.toNanos()) {
+                throw noAnswer;
+            }
+            return connect(nodes, tries - 1);
+        }
+    }
+
+    private static Operator probe(List<ClusterApi> nodes) {
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
             CompletionService<Operator> probes = new ExecutorCompletionService<>(threads);

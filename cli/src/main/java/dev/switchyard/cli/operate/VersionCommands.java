@@ -101,6 +101,12 @@ public final class VersionCommands {
         public Integer call() {
             return execute(new Rollback(recompute));
         }
+
+        /** A rollback is needed most when every node is overloaded. */
+        @Override
+        int tries() {
+            return 6;
+        }
     }
 
     @Command(
