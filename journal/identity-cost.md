@@ -73,6 +73,8 @@ page cache; from a disk they take as long as reading 11 bytes an identity. A sta
 | The merge whose largest table grows most, at 20 | 1.0 | 1.3 | 2.4 |
 | The same, at 2.3 times the root of the files, from 20 to 32 | 1.0 | 1.0 | 1.7 |
 
+The thresholds for screens and segments are millions, which the tests against a plain set seldom reach. So those tests also ran once with every threshold 30 to 2,000 times lower, for 240 seeds, and found no wrong answer.
+
 ## Wrong guesses
 
 - **Loading lines first would make a scatter cheap.** It moved the wait into the loads: 26 ns an identity, with only 4,096 places to write.

@@ -22,6 +22,9 @@ Two of three founders were started up to 1.2 s apart, each with a load of 50 to 
 
 "Stand only when loaded" was the first idea, and was dropped on paper. All replicas would have to load at once, where a start on one core should load only what it leads. The kill at a split was not repeated on separate machines.
 
+On two busy cores, a test then saw a first leader deposed just after Ratis's own timer had elected it. By reading, a replica that had voted for it, and not yet heard from it, stood
+in the next term. A replica now lets one tick pass in a new term before it stands. That was not reproduced.
+
 ## A slow link
 
 Heartbeats still arrive over a link with 15% loss and 250 ms of delay, so nobody stands. In one trace control moved the node's two leaders after 8 and 15 s.

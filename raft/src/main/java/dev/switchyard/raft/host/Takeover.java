@@ -23,6 +23,7 @@ final class Takeover {
     private final Engine engine;
     private final RatisReplica replica;
     private final AtomicBoolean asking = new AtomicBoolean();
+    private volatile long termAtLastRound = -1;
 
     Takeover(Engine engine) {
         this.engine = engine;
@@ -66,7 +67,10 @@ final class Takeover {
         boolean leaderless = own.leaderLost()
                 && reports.stream().allMatch(peer -> peer.replica() == null || peer.leaderLost())
                 && !engine.inbound().wasEverLed();
-        if (leaderless && shouldStand(replica.group(), own, reports)) {
+        // In a term that has only just begun, a candidate may be about to win, and standing would depose it.
+        boolean termIsNew = termAtLastRound >= 0 && termAtLastRound != own.term();
+        termAtLastRound = own.term();
+        if (leaderless && !termIsNew && shouldStand(replica.group(), own, reports)) {
             replica.host().runInBackground(() -> {
                 DivisionInfo info = engine.division().getInfo();
                 if (mayStand() && info.isFollower() && engine.term() == own.term()) {
