@@ -54,10 +54,6 @@ final class Leadership implements CommitLine.Subscriber {
         poll();
     }
 
-    boolean isPastBarrier() {
-        return leader.isPastBarrier();
-    }
-
     void submit(Bytes events, boolean backfill, Consumer<Verdicts> sender) {
         Consumer<Verdicts> reply = unanswered.admit(sender);
         if (reply == null) {
