@@ -25,9 +25,9 @@ gateways would each have been as overloaded. At 200 machines, 8 such gateways he
 
 A longer gap between rounds was dropped on paper: 2,000 calls a second would need rounds half a second apart.
 
-## The relay
+## The first relay
 
-Past 256 nodes a gateway sends each block of 64 partitions to one node, which passes the runs to its own router.
+Past 256 nodes a gateway sent each block of 64 partitions to one node, which passes the runs to its own router.
 
 | 1,000 nodes, 2,000 partitions, calls in a round | direct | relayed |
 | --- | --- | --- |
@@ -60,4 +60,33 @@ The ranges are over the senders.
 | Relayed | 143 to 146 | 273 to 742 | 163 |
 
 I had expected the second round to make it slower at this size, and it was quicker. So the threshold of 256 is probably too high for machines
-whose packets are this dear. It stays, because one run is thin evidence against a worse failure mode. No run has had relays on more machines.
+whose packets are this dear. It stays, because one run is thin evidence against a worse failure mode. No run of that release had relays on more machines.
+
+## Once a beat, in square blocks
+
+With one log a node, and routers that send on a beat of the wall clock, the counts above no longer held. A relay fell idle between beats, and a router
+that was idle starts with rounds 2, 4, 8 and 16 ms apart. So the gateways' requests of one beat left the relay in several rounds, each to every leader.
+A relay now holds what comes until half a period after the gateways' beat. [RelayCalls.java](relay/RelayCalls.java) runs one between 38 mock
+gateways and 31 mock leaders, for 10 s a row.
+
+| Gateways' requests arrive | Relay | Calls/s | A run's stay, median and p99, ms |
+| --- | --- | --- | --- |
+| Within 5 ms | passes on at once | 858 | 47, 62 |
+| | gathers | 310 | 64, 73 |
+| Within 30 ms | passes on at once | 1,517 | 47, 63 |
+| | gathers | 310 | 56, 71 |
+
+Three more changes were reasoned, and not measured apart.
+
+- There are as many blocks as logs in each, and every second log's leader is a relay. At 960 logs a gateway and a relay each make 31 calls a round, and a leader gets 15.
+- A gateway passes over a log that has had no leader for 2 s, so that it no longer takes its block along. It waits 15 s for one that it has never seen,
+  since each new choice opens connections, just when those are slow.
+- That removed the worse failure mode, so relays begin above 128 nodes.
+
+Forced on, 18 nodes on one machine grew to 36 at 60,000 events/s, half through HTTP, and then one was killed. The logs split, ack p99 was 3.3 s in those
+10 s and about 200 ms once they had settled, and every total was exact.
+
+## On 960 machines
+
+128 gateways had carried 0.83M events/s directly. With relays, 192 carried 5M at a p99 of 2.3 s, beside as many from Java clients. The releases and requests
+differ, so that is no clean comparison, but it is why relays stay. They [did not bring acks under 500 ms](thousand-machines.md).

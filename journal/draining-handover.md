@@ -1,0 +1,22 @@
+# Draining a leader before a handover
+
+**Problem.** On 48 machines a handover slowed every sender for up to 1.6 s, though the election takes a fraction of that. The senders' counts showed why it
+might: about 55 ms of one log's events ended in doubt each time. The leader had judged them, and stepped down before it could answer. A request has events
+for every log, so nearly all requests of that moment failed. Each was then sent again whole, and every log had to confirm its duplicates.
+
+| Option | Verdict |
+| --- | --- |
+| Answer the batch that was never appended as not taken | True, but it leaves the batch in flight, and an instruction arrives with the tick, just after a beat. |
+| Have the gateway resend what is in doubt | A sender would be told `duplicate` of an event that it sent once. |
+| Turn new runs away, answer the rest, and then hand over | Chosen. A gateway sends a run that was not taken to the next leader by itself. |
+
+Only the last was built. The handover waits at most 250 ms, and the leader takes runs again if it fails. A leader that gives up for a slow disk or link does not wait.
+
+**Measured** on one 8-core machine: three nodes at 200,000 events/s, in requests of 1,000, were drained in turn. One run each, both exact.
+
+| | Handovers, of all groups | Events in doubt | Seconds with an ack p99 over 200 ms, of about 90 | Worst, ms |
+| --- | --- | --- | --- | --- |
+| Before | 28 | 33,342 | 13 | 339 |
+| Draining | 28 | 0 | 4 | 313 |
+
+A handover is still not free: the new leader's code may be cold, and its first look-ups slow. On 48 machines, loads that were driven into overload still left a few thousand events in doubt.
