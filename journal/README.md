@@ -20,6 +20,7 @@ written before any code.
 | | [The log's cost](log-cost.md) | What does an entry cost with a few logs, and which old mechanisms still gain? |
 | | [A log of our own under Ratis](own-log.md) | What does writing past the page cache save, and which reflection is still needed? |
 | | [Stepping aside](stepping-aside.md) | When should a leader give up, and how soon can a new group elect one? |
+| | [Draining a handover](draining-handover.md) | Why did one handover slow every sender? |
 | | [A node's start](node-start.md) | Where do its fixed seconds go? |
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
@@ -69,6 +70,7 @@ written before any code.
 | | [Hostile jobs](hostile-jobs.md) | How does a job's mistake stop only its version? |
 | | [Backup](backup.md) | How is history restored without changing a sealed reply? |
 | | [Scale](scale.md) | What gives way first as machines are added? |
+| | [960 machines](thousand-machines.md) | Why does HTTP miss its limit on 960 one-core machines? |
 | | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
 | | [Adjustments](adjustments.md) | How is a sealed window corrected exactly once? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |

@@ -68,11 +68,6 @@ public final class PartitionLeader {
         this.nonce = nonce;
     }
 
-    /** Until then it turns every run away. */
-    public boolean isPastBarrier() {
-        return admission != null;
-    }
-
     /**
      * Judges a run of events. Call {@link #poll} afterwards. The reply comes exactly once.
      *
