@@ -54,6 +54,7 @@ It relieved a node that was 10 points above the mean for 8 s. That was right on 
 | On 48 VMs, 20 handovers in 150 s, 5 of them reversals. Ack p99 was 660 to 1,640 ms in an interval with one, and 270 to 410 without. Nothing was gained. | The excess must be 20 points, for 30 s. The taker must not stand out afterwards. Moves that can wait go in rounds, since ten handovers in one second stop senders once. |
 | On nine overloaded one-core VMs, nodes that waited for others looked idle. Four replicas moved at once, a freeze met them, and acks stopped for 17.6 s. | A taker is judged by its last 20 s too. Replicas are shed one at a time for each 16 nodes, and only after 30 s in which the cluster as a whole was well. |
 | With 15 minutes of identities at 2M events/s, a log was slow for 15 to 20 s under any new leader, and was passed on three times after one failover. | A node that has gained a log, also by election, gives none for 30 s. |
+| In a test, a new cluster evened out its leaders in the middle of a patch. The taker had no old build, so its log's windows waited for the new one's replay. | Nothing that can wait is handed over during a patch. |
 | A node shed a replica while its JVM was cold, and got one back 41 s later. | It takes none for ten minutes. |
 
 Among 48 simulated machines whose speeds wander by a quarter, ten minutes had 142 handovers with the first rules, and 6 after the first change. I did not measure these rules on separate machines.

@@ -48,9 +48,8 @@ MISTAKES = {
         ("LogReader", "timeS = tickS;", "timeS = tickS; " + RELEASE_PARKED),
     ],
     "a new version's cursor starts at its first commit": NOTE_FIRST_COMMITS + [
-        ("LaneCursors", "chunk.fromS() == cursorsS[chunk.partition()];",
-         "(chunk.fromS() == cursorsS[chunk.partition()]"
-         " || ((begun >> chunk.partition() & 1) == 0 && chunk.fromS() > cursorsS[chunk.partition()]));"),
+        ("LaneCursors", "return chunk.fromS() == cursorS",
+         "return chunk.fromS() == cursorS || ((begun >> chunk.partition() & 1) == 0 && chunk.fromS() > cursorS)"),
     ],
     "`as_of` leaves out cursors that have had no commit": NOTE_FIRST_COMMITS + [
         ("LaneCursors", "Arrays.stream(cursorsS).min()",
@@ -114,8 +113,7 @@ MISTAKES = {
         ("Client", "reads -> reads.owners(window).isPresent()", "reads -> true"),
     ],
     "a repeated commit is applied again": [
-        ("LaneCursors", "chunk.fromS() == cursorsS[chunk.partition()];",
-         "(chunk.fromS() == cursorsS[chunk.partition()] || chunk.toS() == cursorsS[chunk.partition()]);"),
+        ("LaneCursors", "return chunk.fromS() == cursorS", "return chunk.fromS() == cursorS || chunk.toS() == cursorS"),
     ],
     "chunks of two workers' commits are mixed": [
         ("StagedCommit", "chunk.attempt() == attempt", "true"),

@@ -65,8 +65,15 @@ public final class LeaderBalancer {
     private final DoubleSummaryStatistics cpus;
     private final boolean roundDue;
 
+    /** @param patching while a new build replays, only a log's present leader has the old one to keep its windows final */
     public LeaderBalancer(
-            Settings settings, long logTimeS, Roster roster, NodeReports census, LoadHistory history, long nowMs) {
+            Settings settings,
+            long logTimeS,
+            Roster roster,
+            NodeReports census,
+            LoadHistory history,
+            boolean patching,
+            long nowMs) {
         this.roster = roster;
         this.census = census;
         this.history = history;
@@ -74,7 +81,7 @@ public final class LeaderBalancer {
         Map<GroupId, NodeReports.Lead> leads = census.leaders(nowMs);
         workload = new Workload(roster, census, history, leads, nowMs);
         leaders = new Leaders(roster, census, leads, workload, nowMs);
-        calm = isCalm(settings, logTimeS);
+        calm = !patching && isCalm(settings, logTimeS);
         failingOver = census.failingOver(roster, leads, FAILOVER_MS, nowMs);
         step = Math.max(1, (int) workload.logsPerNode() / 4);
         roundDue = calm && (workload.isIdle() || history.isRoundDue(nowMs));

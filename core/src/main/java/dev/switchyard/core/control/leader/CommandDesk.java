@@ -106,6 +106,11 @@ final class CommandDesk {
         }
     }
 
+    /** Whether a patch's new build may still be loading or replaying. */
+    boolean awaitsPatch() {
+        return open.values().stream().anyMatch(command -> command.request.command() instanceof Command.Patch);
+    }
+
     private void submit(Open command) {
         // Before the first tick there is no next boundary for an epoch to start at.
         command.inLog = state.timeS() > 0;

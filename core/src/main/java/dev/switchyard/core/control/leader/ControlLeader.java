@@ -284,8 +284,9 @@ public final class ControlLeader {
     }
 
     private void handOver() {
-        Map<String, List<ReplicaInstruction>> planned =
-                new LeaderBalancer(charter.settings(), state.timeS(), state.roster, census, history, nowMs).plan();
+        Map<String, List<ReplicaInstruction>> planned = new LeaderBalancer(
+                        charter.settings(), state.timeS(), state.roster, census, history, desk.awaitsPatch(), nowMs)
+                .plan();
         if (nowMs >= errandsEndMs) {
             errands.clear();
         }

@@ -2,8 +2,11 @@ package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.Heartbeat.Strain;
 import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
 import java.util.Collections;
 import java.util.List;
@@ -173,6 +176,25 @@ class StrainTest {
         rig.run(120);
         members.forEach(member -> rig.strains.put(member.name(), all));
         return rig;
+    }
+
+    @Test
+    void noLeaderIsMovedWhileAPatchReplaysSinceOnlyThePresentOneStillRunsTheOldBuild() {
+        Rig rig = restarted(Rig.members(3, 0), BUSY);
+        String old = rig.state.config().version("v1").build().id();
+        rig.worker = (node, ok) -> node.equals("n1")
+                        && ok.lane().version().equals("v1")
+                        && !ok.build().equals(old)
+                ? new WorkerReport(ok.lane(), ok.build(), false, null, 0, List.of(), 0)
+                : ok;
+        List<Outcome> replies = rig.send(new Command.Patch("v1", null, Map.of("scale", "2"), null));
+        rig.strains.put("n0", IDLE);
+        rig.strains.put("n1", SLOW);
+        rig.run(25);
+        assertThat(replies).isEmpty();
+        assertThat(led(rig, "n0")).isZero();
+
+        rig.runUntil(() -> led(rig, "n0") > 0);
     }
 
     private static Rig restarted(List<Member> members, Strain all) {
