@@ -10,6 +10,7 @@ written before any code.
 | Logs | [Choice of log](choice-of-log.md) | Ratis, Kafka or BookKeeper? |
 | | [Few logs](few-logs.md) | What did real traffic cost, and should a partition be a Raft group? |
 | | [Rejoin gate](rejoin-gate.md) | How does a replica come back with an old or empty disk? |
+| | [Votes for a newcomer](stranger-votes.md) | How does a member that missed a move help to elect a leader? |
 | | [Raft transport](raft-transport.md) | Ratis's gRPC, or our own? |
 | | [Restart](restart.md) | How does a start not depend on how much log is kept? |
 | | [Loading](loading.md) | How is a replica useful before it has read its identities? |

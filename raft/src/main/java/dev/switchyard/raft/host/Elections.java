@@ -74,6 +74,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
             waitWhile(() -> reports.stream().anyMatch(this::yieldsTo));
         }
         if (!request.getPreVote()) {
+            waitWhile(replica.running().inbound()::isVotingForStranger);
             replica.running().noteElection();
             replica.promises().noteTerm(request.getCandidateTerm());
         }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Inbound {
     private final Engine engine;
     private final Executor workers;
+    private final StrangerVotes strangers;
     /** Ratis compares a request with the log under its lock, but appends outside it. */
     private final ReentrantLock appending = new ReentrantLock();
 
@@ -42,6 +43,7 @@ final class Inbound {
 
     Inbound(Engine engine) {
         this.engine = engine;
+        strangers = new StrangerVotes(engine);
         workers = engine.replica().host().workers();
     }
 
@@ -131,11 +133,14 @@ final class Inbound {
                 engine.noteElection();
             }
             RequestVoteReplyProto refusal = Elections.refusal(engine.replica().gate(), request);
-            RequestVoteReplyProto reply =
-                    refusal != null ? refusal : engine.server().requestVote(request);
+            RequestVoteReplyProto reply = refusal != null ? refusal : strangers.answer(request);
             engine.replica().promises().noteTerm(engine.division().getInfo().getCurrentTerm());
             return reply;
         });
+    }
+
+    boolean isVotingForStranger() {
+        return strangers.isUnderWay();
     }
 
     CompletableFuture<StartLeaderElectionReplyProto> stand(StartLeaderElectionRequestProto request) {

@@ -95,6 +95,27 @@ class MoveTest {
     }
 
     @Test
+    void aMemberThatMissedAMoveVotesForTheNewcomerWhenTheLeaderDies() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            String leader = hosts.leader();
+            String absent = hosts.followers().get(0);
+            String leaver = hosts.followers().get(1);
+            hosts.isolate(absent);
+            hosts.start("d");
+            hosts.machine(leader).replica.moveTo(List.of(leader, absent, "d")).join();
+            hosts.append(2, 100);
+            hosts.assertAllHeldBy(List.of(leader, "d"));
+            hosts.stop(leader, leaver);
+            hosts.heal();
+
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(List.of(absent, "d"));
+        }
+    }
+
+    @Test
     void wipedNewcomerIsRebuiltUnderItsId() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
             hosts.append(3, 100);

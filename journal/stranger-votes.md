@@ -1,0 +1,17 @@
+# Voting for a member that the voter has never heard of
+
+**Problem.** `chaos --seed 7` left the ledger without a leader for good, with every node up. One member had been cut off while a replica moved, and the leader then came back with an
+old disk. The newcomer had the best log, and needed the vote of the member that had missed the move. Raft says that a server votes whatever its own configuration is. Ratis refuses any candidate that
+is not in it. The plain death of the leader does the same, and `MoveTest` now has that case. No total was wrong, and earlier releases have the same hole.
+
+| Option | Verdict |
+| --- | --- |
+| Decide and store the vote ourselves | It needs more reflection, and a second copy of Raft's rules for votes. |
+| Pass the request on in the name of the member that left | Unsafe: that member could stand in the same term, and would get the same vote. |
+| Have the newcomer send the missing entries first | Only a leader may, and the voter's term may have passed the old leader's. |
+| **Pass it on in the voter's own name** | Chosen. Ratis compares the logs, steps down, and stores that the term's vote is used. |
+
+Ratis grants a name's vote again within a term, so the own name may be used only once for each. The request must begin a new term, only one is under way at a time, and the voter asks for no
+votes of its own meanwhile. If the reply is lost, the newcomer stands again in the next term. Only a candidate with a longer log gets this, so a removed replica disturbs nothing.
+
+The argument for safety is by reading Ratis's `VoteContext` and `LeaderElection`. The [gate's simulation](rejoin-gate.md) has its own model of votes, and does not cover this.

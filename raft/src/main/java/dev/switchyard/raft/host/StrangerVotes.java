@@ -1,0 +1,69 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.ReplicaId;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Lets a replica that has missed a move vote for the newcomer. Raft requires that, and Ratis refuses every candidate outside
+ * the voter's own configuration, so the two could never elect a leader without the third.
+ *
+ * <p>Ratis still decides and stores the vote: it gets the request in the voter's own name, which uses up that term's vote. It
+ * would grant that name again, so each such request must begin a new term, one at a time, and the voter must not canvass meanwhile.
+ */
+final class StrangerVotes {
+    private final Engine engine;
+    private final AtomicBoolean underWay = new AtomicBoolean();
+
+    StrangerVotes(Engine engine) {
+        this.engine = engine;
+    }
+
+    /** Ratis's answer to any candidate. */
+    RequestVoteReplyProto answer(RequestVoteRequestProto request) throws IOException {
+        if (!isFromNewerStranger(request) || !underWay.compareAndSet(false, true)) {
+            return engine.server().requestVote(request);
+        }
+        try {
+            // After the flag is set: a candidacy of its own has either raised the term already, or will wait.
+            boolean spendsNoVoteTwice = request.getPreVote() || request.getCandidateTerm() > engine.term();
+            return spendsNoVoteTwice
+                    ? answerInOwnName(request)
+                    : engine.server().requestVote(request);
+        } finally {
+            underWay.set(false);
+        }
+    }
+
+    /** While it is, this replica must not ask for votes. */
+    boolean isUnderWay() {
+        return underWay.get();
+    }
+
+    /** Only a longer log can hold a configuration that this replica lacks. One that was removed must not disturb the group. */
+    private boolean isFromNewerStranger(RequestVoteRequestProto request) {
+        ReplicaId candidate =
+                ReplicaId.of(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
+        return !engine.members().contains(candidate)
+                && Position.of(TermIndex.valueOf(request.getCandidateLastEntry()))
+                                .compareTo(engine.last())
+                        > 0;
+    }
+
+    private RequestVoteReplyProto answerInOwnName(RequestVoteRequestProto request) throws IOException {
+        RaftRpcRequestProto header = request.getServerRequest();
+        RequestVoteReplyProto reply = engine.server()
+                .requestVote(request.toBuilder()
+                        .setServerRequest(header.toBuilder().setRequestorId(header.getReplyId()))
+                        .build());
+        return reply.toBuilder()
+                .setServerReply(reply.getServerReply().toBuilder().setRequestorId(header.getRequestorId()))
+                .build();
+    }
+}
