@@ -14,4 +14,11 @@ is not in it. The plain death of the leader does the same, and `MoveTest` now ha
 Ratis grants a name's vote again within a term, so the own name may be used only once for each. The request must begin a new term, only one is under way at a time, and the voter asks for no
 votes of its own meanwhile. If the reply is lost, the newcomer stands again in the next term. Only a candidate with a longer log gets this, so a removed replica disturbs nothing.
 
+**The first version was too generous.** A review found this by reasoning: a leader tells only the newcomer of a change, votes for it, and loses its disk. It rejoins through the other two, who have never heard
+of the newcomer, and votes for one of them in the same term. The third then grants the newcomer's delayed request, and the term has two leaders. So a candidate now marks its requests once its configuration is
+past any change, and only such a stranger gets a vote. A majority then holds an entry that names it, and the gate asks it.
+
+That leaves a smaller hole. If the leader is lost between the two entries of a move, which are milliseconds apart, while a member has missed both, the group may elect nobody. The way out was tried on the
+stuck cluster: stop the member with the oldest copy, delete that group's folder, and start it.
+
 The argument for safety is by reading Ratis's `VoteContext` and `LeaderElection`. The [gate's simulation](rejoin-gate.md) has its own model of votes, and does not cover this.

@@ -74,7 +74,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
             waitWhile(() -> reports.stream().anyMatch(this::yieldsTo));
         }
         if (!request.getPreVote()) {
-            waitWhile(replica.running().inbound()::isVotingForStranger);
+            waitWhile(replica.running().inbound().strangers()::isUnderWay);
             replica.running().noteElection();
             replica.promises().noteTerm(request.getCandidateTerm());
         }
@@ -89,8 +89,8 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     }
 
     private RequestVoteReplyProto askForVote(RequestVoteRequestProto request) throws IOException {
-        return Wire.decode(
-                RequestVoteReplyProto.parser(), ask(request.getServerRequest(), Peers.VOTE, Wire.encode(request)));
+        Bytes sent = Wire.encode(replica.running().inbound().strangers().introduce(request));
+        return Wire.decode(RequestVoteReplyProto.parser(), ask(request.getServerRequest(), Peers.VOTE, sent));
     }
 
     /**

@@ -139,8 +139,8 @@ final class Inbound {
         });
     }
 
-    boolean isVotingForStranger() {
-        return strangers.isUnderWay();
+    StrangerVotes strangers() {
+        return strangers;
     }
 
     CompletableFuture<StartLeaderElectionReplyProto> stand(StartLeaderElectionRequestProto request) {

@@ -1,7 +1,6 @@
 package dev.switchyard.raft.host;
 
 import dev.switchyard.raft.message.Position;
-import dev.switchyard.raft.message.ReplicaId;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -18,6 +17,9 @@ import org.apache.ratis.server.protocol.TermIndex;
  * would grant that name again, so each such request must begin a new term, one at a time, and the voter must not canvass meanwhile.
  */
 final class StrangerVotes {
+    /** In a request's call id, which votes do not use. */
+    static final long PAST_ANY_CHANGE = 1;
+
     private final Engine engine;
     private final AtomicBoolean underWay = new AtomicBoolean();
 
@@ -46,14 +48,26 @@ final class StrangerVotes {
         return underWay.get();
     }
 
+    /**
+     * The request, marked if this replica's configuration is past any change. A majority then holds an entry that names it, so a
+     * member that loses its disk will ask it which terms are used. A newcomer in the middle of a change may be known to nobody.
+     */
+    RequestVoteRequestProto introduce(RequestVoteRequestProto request) {
+        boolean changing = !engine.division().getRaftConf().getPreviousPeers().isEmpty();
+        return request.toBuilder()
+                .setServerRequest(request.getServerRequest().toBuilder().setCallId(changing ? 0 : PAST_ANY_CHANGE))
+                .build();
+    }
+
     /** Only a longer log can hold a configuration that this replica lacks. One that was removed must not disturb the group. */
     private boolean isFromNewerStranger(RequestVoteRequestProto request) {
-        ReplicaId candidate =
-                ReplicaId.of(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
-        return !engine.members().contains(candidate)
-                && Position.of(TermIndex.valueOf(request.getCandidateLastEntry()))
-                                .compareTo(engine.last())
-                        > 0;
+        RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        Position last = Position.of(TermIndex.valueOf(request.getCandidateLastEntry()));
+        // During a change, Ratis recognizes only the new side.
+        return request.getServerRequest().getCallId() == PAST_ANY_CHANGE
+                && engine.division().getRaftConf().getCurrentPeers().stream()
+                        .noneMatch(peer -> peer.getId().equals(candidate))
+                && last.compareTo(engine.last()) > 0;
     }
 
     private RequestVoteReplyProto answerInOwnName(RequestVoteRequestProto request) throws IOException {

@@ -83,6 +83,14 @@ class StrangerVotesTest {
     }
 
     @Test
+    void aStrangerInTheMiddleOfAChangeGetsNoVote() {
+        Engine voter = leaderLeftAlone();
+        var request = request(voter, STRANGER, voter.term() + 1, longerThan(voter));
+        request.getServerRequestBuilder().clearCallId();
+        assertThat(ask(voter, request).join()).isFalse();
+    }
+
+    @Test
     void aStrangerGetsAPreVoteOnlyOnceNoLeaderIsHeard() {
         for (String name : ABC) {
             assertThat(preVotes(engine(name))).as(name).isFalse();
@@ -121,7 +129,8 @@ class StrangerVotesTest {
     private RequestVoteRequestProto.Builder request(Engine voter, ReplicaId candidate, long term, Position last) {
         return RequestVoteRequestProto.newBuilder()
                 .setServerRequest(
-                        Wire.header(hosts.group, candidate, voter.replica().id()))
+                        Wire.header(hosts.group, candidate, voter.replica().id()).toBuilder()
+                                .setCallId(StrangerVotes.PAST_ANY_CHANGE))
                 .setCandidateTerm(term)
                 .setCandidateLastEntry(last.toTermIndex().toProto());
     }
