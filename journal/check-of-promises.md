@@ -89,11 +89,11 @@ Neither figure grew as the run went on. But for a minute after the loss, ack p99
 
 ## Changed tests
 
-Every change to an existing test in this round was read. Most add cases or follow a new API, and the tests of heirs, the anteroom and the checksum went with their code. These allow more than before:
+Every change to an existing test in this round was read. Most add cases or follow a new API, and the tests of heirs, the anteroom and the checksum went with their code. Of the others:
 
 - Three waits of the balancer's tests grew by 10 s, and two of its loads were lowered, because it now [moves leaders more slowly](leaders-follow-load.md#tests-that-changed).
 - The ledger's snapshots fall at other times, since their schedule changed.
-- An identity store whose disk refuses writes is given twice as many identities before it must stop.
+- One test of the identity store had doubled its load before it expected a stop. It was put back.
 
 ## Mistakes of the check, and its limits
 
