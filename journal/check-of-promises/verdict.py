@@ -25,6 +25,10 @@ def result(path):
 record = [json.loads(line) for line in lines('c1/own.jsonl')]
 statuses = [r for r in record if r['kind'] == 'status' and r['status']]
 steps = sorted((float(at), node, step) for at, node, step in map(str.split, lines('n*/faults.log') + lines('c1/faults.log')))
+exits = [(at, node) for at, node, step in steps if step == 'exited']
+# Of a node that exits again and again, the first exit and the last start are shown.
+steps = [(at, node, step) for at, node, step in steps
+         if not any(n == node and (0 < at - t < 40 if step == 'exited' else step == 'start' and 0 < t - at < 38) for t, n in exits)]
 acks = [r['at'] for r in record if r['kind'] == 'send' and r['how'] == 'new' and 'accepted' in r['verdicts'] and 'unknown' not in r['verdicts']]
 last_try = max(r['at'] for r in record if r['kind'] == 'send' and r['how'] == 'new')
 gaps = [(a, b - a) for a, b in zip(acks, acks[1:] + [last_try])]
@@ -124,6 +128,7 @@ def show_checkers():
         print(path, json.dumps(dict(exact=r['exact'], **r['figures'], events_by_verdict=r['check']['events'], reads=r['check']['reads_checked'], problems=r['check']['problems'][:3])) if r and 'check' in r else r or 'NOT FINISHED')
     for path in glob.glob('c1/chaos.json') + ['c1/own.json']:
         print(path, json.dumps({k: v for k, v in result(path).items() if k != 'timings'})[:2500] if result(path) else 'NOT FINISHED')
+    print('Exits of nodes:', dict(collections.Counter(node for _, node in exits)))
     print('Warnings in status:', sorted({re.sub(r'\d+', 'N', w)[:110] for r in statuses for w in r['status']['warnings']}))
 
 
