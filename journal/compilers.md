@@ -3,7 +3,7 @@
 ## The problem
 
 A minute and a half after a start, the optimizing compiler (C2) still took a ninth of a node's CPU, and in the first half minute a third.
-[Three blanket flags](real-traffic.md#why-six-times-was-missed) had failed. One-core nodes had a list of methods that might be optimized, which went stale
+[Three blanket flags](real-traffic.md#what-that-profile-suggested) had failed. One-core nodes had a list of methods that might be optimized, which went stale
 with every rewrite.
 
 [`compiled.py`](compilers/compiled.py) read a node's `LogCompilation` under Meterline's load. C2 had compiled 2,450 methods in 80 s. There was no storm of
