@@ -14,6 +14,8 @@ A model that wrote none of the product listed the promises, recorded clients whi
 | Meterline in full on 16 cores | **Missed.** 2M/s is carried only with the tunnels on other cores, and reads are too slow. |
 
 Three changes came after the last pass: two for [votes after a missed move](stranger-votes.md), and one that puts off handovers during a patch.
+So `f6a5b08` had a [short run](check-of-promises/samples/short.txt) on five two-core nodes at 400,000/s: three kills, a freeze, a cut, and a destroyed machine whose replicas were rebuilt. All three checkers found it exact, gaps were 0.3 to 2.9 s,
+and restarts voted in 6 to 15 s. Its cold start missed: four elections with no fault, a gap of 6.2 s, and windows up to 15 s late until after the first kill.
 
 ## What was checked, and by what
 
