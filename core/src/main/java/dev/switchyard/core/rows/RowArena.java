@@ -52,14 +52,6 @@ final class RowArena {
         return rows.length + (long) OVERFLOW_BYTES * overflow.size();
     }
 
-    RowArena copy() {
-        RowArena copy = new RowArena();
-        copy.rows = Arrays.copyOf(rows, end);
-        copy.end = end;
-        copy.overflow.putAll(overflow);
-        return copy;
-    }
-
     void clear() {
         Arrays.fill(rows, 0, end, (byte) 0);
         end = 0;

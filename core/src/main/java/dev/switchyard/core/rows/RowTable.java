@@ -11,7 +11,6 @@ import dev.switchyard.protocol.Partitioner;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 
 /**
  * Stored rows by series (a tenant and a {@link RowKey}), with no object for each. Adding is the one way in which rows of
@@ -28,7 +27,7 @@ public final class RowTable {
     /** About how much smaller a row is in a block. */
     private static final int SAVED_BYTES = 12;
 
-    private final RowArena rows;
+    private final RowArena rows = new RowArena();
     private final RowState added = new RowState();
     /** A hash in the high half, and the row plus 1 in the low half. */
     private long[] slots = new long[16];
@@ -38,14 +37,6 @@ public final class RowTable {
     private int indexedEnd;
     /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
     int touched;
-
-    public RowTable() {
-        this(new RowArena());
-    }
-
-    private RowTable(RowArena rows) {
-        this.rows = rows;
-    }
 
     public int size() {
         return size;
@@ -276,12 +267,5 @@ public final class RowTable {
             }
         }
         return out.bytes();
-    }
-
-    /** Copies the rows as they are now, which is quick, so that another thread can {@link #encode} them. */
-    public Supplier<Bytes> encodeLater() {
-        RowTable copy = new RowTable(rows.copy());
-        copy.size = size;
-        return copy::encode;
     }
 }
