@@ -1,4 +1,5 @@
 package dev.switchyard.server.http;
+import dev.switchyard.core.spill.Source;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.ledger.RowSink;
@@ -26,6 +27,7 @@ final class Exchange {
     private static final long MAX_DISCARDED_BYTES = 128L * 1024 * 1024;
 
     private final HttpRequest head;
+    private final RouteTable router;
     private RouteTable.@Nullable Match match;
     private @Nullable Problem refusal;
     private byte[] body = Bytes.EMPTY.array();
@@ -36,6 +38,7 @@ final class Exchange {
 
     Exchange(HttpRequest head, RouteTable router, Executor thread) {
         this.head = head;
+        this.router = router;
         if (head.decoderResult().isFailure()) {
             failToParse(head.decoderResult().cause());
             return;
@@ -107,8 +110,11 @@ final class Exchange {
                 throw Objects.requireNonNull(refusal);
             }
             Bytes whole = new Bytes(body, 0, (int) received);
-            Request request = new Request(match.grant(), match.parameters(), head.headers(), whole, network);
-            return match.route().handler().handle(request).exceptionally(Exchange::explain);
+            Route route = match.route();
+            // The token may have been revoked while the body was on its way.
+            Request request = new Request(router.authorize(route, head), match.parameters(), head.headers(), whole, network);
+            CompletableFuture<Response> answer = route.handler().handle(request);
+            return (route.method().equals("GET") ? answer.thenApply(read -> whileAllowed(route, read)) : answer).exceptionally(Exchange::explain);
         } catch (Problem problem) {
             return CompletableFuture.completedFuture(problem.response());
         } catch (RuntimeException bug) {
@@ -118,6 +124,28 @@ final class Exchange {
             dropBody(); // As soon as the route has read it, and not only once it has answered.
             holdOnly((int) Math.min(received, heldBytes));
         }
+    }
+
+    /** A read may have waited, and a long reply is made only as fast as it is taken. */
+    private Response whileAllowed(Route route, Response read) {
+        Streamed rest = read.rest();
+        try {
+            router.authorize(route, head);
+        } catch (Problem revoked) {
+            read.written().run();
+            if (rest != null) {
+                rest.release().run();
+            }
+            throw revoked;
+        }
+        if (rest == null) {
+            return read;
+        }
+        Source<Bytes> parts = () -> {
+            router.authorize(route, head);
+            return rest.parts().next();
+        };
+        return new Response(read.status(), read.contentType(), read.body(), read.headers(), new Streamed(parts, rest.threads(), rest.release()), read.written());
     }
 
     private void dropBody() {

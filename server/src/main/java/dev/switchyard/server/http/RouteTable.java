@@ -42,7 +42,7 @@ public final class RouteTable {
     /** Throws a {@link Problem} if the request may not go on. */
     Match match(HttpRequest head) {
         if (head.method().equals(HttpMethod.POST) && head.uri().equals(Route.EVENTS_PATH)) {
-            return new Match(events.route(), authorize(events, head), Map.of());
+            return new Match(events.route(), authorize(events.route(), head), Map.of());
         }
         // Netty gives one char for each byte, and people paste names into URLs without escaping them.
         String target = new String(head.uri().getBytes(StandardCharsets.ISO_8859_1), UTF_8);
@@ -50,7 +50,7 @@ public final class RouteTable {
         String[] segments = uri.rawPath().split("/", -1);
         Entry entry = find(
                 head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name(), segments);
-        Grant grant = authorize(entry, head);
+        Grant grant = authorize(entry.route(), head);
         try {
             return new Match(entry.route(), grant, parameters(entry, segments, uri));
         } catch (IllegalArgumentException e) {
@@ -83,8 +83,9 @@ public final class RouteTable {
         return fits;
     }
 
-    private Grant authorize(Entry entry, HttpRequest head) {
-        Access access = entry.route().access();
+    /** Throws a {@link Problem} unless the request's token allows the route at this moment. */
+    Grant authorize(Route route, HttpRequest head) {
+        Access access = route.access();
         String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
         if (access == Access.PUBLIC) {
             return ANONYMOUS;

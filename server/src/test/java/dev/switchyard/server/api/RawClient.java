@@ -64,7 +64,10 @@ final class RawClient implements AutoCloseable {
     }
 
     Reply read() throws IOException {
-        Reply head = readHead();
+        return readBody(readHead());
+    }
+
+    Reply readBody(Reply head) throws IOException {
         if (head.headers().containsKey("transfer-encoding")) {
             ByteArrayOutputStream body = new ByteArrayOutputStream();
             for (int size = -1; size != 0; line()) {
