@@ -19,3 +19,18 @@ that refused an event counts it as dropped, or the sum over nodes would be three
 
 A time is 64 bits of nanoseconds, so one outside 1678 to 2262 is clamped. Go's zero time and milliseconds sent as seconds
 both land there. Such an event is never accepted, so its writer adds the true time to `rest`, and the stored format is unchanged.
+
+## Keeping three copies
+
+One copy at the time of the refusal proved too little: replacing disks or nodes one at a time lost the list. Copies are now confirmed only once they
+are synced, and lost ones are made again. This is reasoned too.
+
+| Option | Why not, or why |
+| --- | --- |
+| Each node pushes all that it holds to its two successors | Copies of copies spread round the ring, until every node holds the whole cluster's list. |
+| Place each refusal by a hash of its key | A batch would go to every node, not to two. |
+| Fetch from the ring's neighbours only | If a node is removed and many are added after its name, the holders are no longer neighbours. |
+| **Each refusal names its origin, and a node fetches its stretch of origins from all members** | It matches where the first copies go, so a fetch writes only what is missing. Only the node that lacks something knows when it is whole, and it can say so in its heartbeat. |
+
+Keepers are the members that hold replicas and are not draining. So a dead node stops being one when its replicas are rebuilt, with no timer of its own.
+A change of keepers alters the stretch of three nodes only. A start asks every member, as a listing does.

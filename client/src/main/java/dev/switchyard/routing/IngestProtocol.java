@@ -26,6 +26,9 @@ public final class IngestProtocol {
     /** As {@link #SUBMIT}, but an event that is too late and has never counted becomes an adjustment. */
     public static final int BACKFILL = 67;
 
+    /** On the peer port only: takes the name of a node whose refusals this one should fetch again. */
+    public static final int FETCH_REFUSALS = 68;
+
     /** How long a node holds a {@link #WATCH} while nothing changes. */
     public static final Duration WATCH_HOLD = Duration.ofSeconds(10);
 

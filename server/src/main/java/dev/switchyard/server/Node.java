@@ -24,6 +24,7 @@ import dev.switchyard.server.ingest.Ingest;
 import dev.switchyard.server.ingest.LeaderCaller;
 import dev.switchyard.server.ingest.refused.LateBilling;
 import dev.switchyard.server.ingest.refused.RefusalRoutes;
+import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.server.ledger.BackupRoutes;
 import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.ledger.LedgerMemory;
@@ -63,6 +64,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -119,6 +121,8 @@ public final class Node implements AutoCloseable {
         StrainGauge gauge = new StrainGauge();
         watcher.every(1000, gauge::look);
         WarmUp warmUp = new WarmUp();
+        // Set before the first heartbeat.
+        CompletableFuture<Refusals> refusals = new CompletableFuture<>();
         Supplier<Vitals> vitals = () -> new Vitals(
                 disk.report(),
                 memory.state(),
@@ -126,6 +130,7 @@ public final class Node implements AutoCloseable {
                 gauge.strain(),
                 warmUp.isRunning(),
                 budget.limitsReached(),
+                refusals.join().awaited(),
                 tls == null ? null : tls.expires());
         ControlPlane control =
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
@@ -196,6 +201,7 @@ public final class Node implements AutoCloseable {
                 metrics.counting(partitions::backfill)));
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
+        refusals.complete(ingest.refusals());
         ingest.serve(clientPort, peerPort);
         host.onLeaderChange(ingest::leaderChanged);
 

@@ -74,6 +74,7 @@ final class LocalReplicas {
                 now.strain(),
                 now.warmingUp(),
                 now.limitsReached(),
+                now.awaitsRefusalsOf(),
                 clock.witnessedMs(),
                 now.certificateExpires(),
                 process);

@@ -13,4 +13,5 @@ public record Vitals(
         Heartbeat.Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
+        List<String> awaitsRefusalsOf,
         @Nullable Instant certificateExpires) {}

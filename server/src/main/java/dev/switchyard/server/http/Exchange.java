@@ -1,6 +1,6 @@
 package dev.switchyard.server.http;
-import dev.switchyard.core.spill.Source;
 
+import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.transport.Futures;
@@ -112,9 +112,11 @@ final class Exchange {
             Bytes whole = new Bytes(body, 0, (int) received);
             Route route = match.route();
             // The token may have been revoked while the body was on its way.
-            Request request = new Request(router.authorize(route, head), match.parameters(), head.headers(), whole, network);
+            Request request =
+                    new Request(router.authorize(route, head), match.parameters(), head.headers(), whole, network);
             CompletableFuture<Response> answer = route.handler().handle(request);
-            return (route.method().equals("GET") ? answer.thenApply(read -> whileAllowed(route, read)) : answer).exceptionally(Exchange::explain);
+            return (route.method().equals("GET") ? answer.thenApply(read -> whileAllowed(route, read)) : answer)
+                    .exceptionally(Exchange::explain);
         } catch (Problem problem) {
             return CompletableFuture.completedFuture(problem.response());
         } catch (RuntimeException bug) {
@@ -145,7 +147,13 @@ final class Exchange {
             router.authorize(route, head);
             return rest.parts().next();
         };
-        return new Response(read.status(), read.contentType(), read.body(), read.headers(), new Streamed(parts, rest.threads(), rest.release()), read.written());
+        return new Response(
+                read.status(),
+                read.contentType(),
+                read.body(),
+                read.headers(),
+                new Streamed(parts, rest.threads(), rest.release()),
+                read.written());
     }
 
     private void dropBody() {

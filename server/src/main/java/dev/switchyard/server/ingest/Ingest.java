@@ -107,7 +107,7 @@ public final class Ingest implements AutoCloseable {
         peerPort.register(IngestProtocol.RELAY, request -> submissions.submit(relay, request));
         clientPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(backfillFromClients, request));
         peerPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(localBackfill, request));
-        refusals.serve(peerPort);
+        refusals.serve(peerPort, loop);
         loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
     }
 

@@ -48,13 +48,15 @@ class RevokedTokenTest {
             return CompletableFuture.completedFuture(Optional.empty());
         });
 
-        assertThat(client.get("/v1/windows/1m/2027-01-04T10:05:00Z/owners").status()).isEqualTo(401);
+        assertThat(client.get("/v1/windows/1m/2027-01-04T10:05:00Z/owners").status())
+                .isEqualTo(401);
     }
 
     @Test
     void aLongReplyBreaksOff() throws IOException {
         Window window = new Window(60, 0);
-        Totals rows = FakeNode.totals(IntStream.range(0, 400_000).mapToObj(i -> "tenant-with-a-long-name-" + i), BigDecimal.TEN);
+        Totals rows = FakeNode.totals(
+                IntStream.range(0, 400_000).mapToObj(i -> "tenant-with-a-long-name-" + i), BigDecimal.TEN);
         WindowHeader header = new WindowHeader(window, 1, true, 960, 1, 1, List.of(), Map.of());
         node.serveWindows(wanted -> List.of(new WindowView(window, header, false, rows)));
         RawClient.Reply begun = client.send(head("GET /v1/windows/" + window)).readHead();

@@ -153,6 +153,7 @@ class ControlPlaneTest {
                         new Heartbeat.Strain(0, false, false),
                         false,
                         List.of(),
+                        List.of(),
                         null));
         plane.start(new Host());
         return plane;

@@ -29,10 +29,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -51,8 +53,10 @@ final class MockNodes implements AutoCloseable {
     final Set<List<String>> accepted = ConcurrentHashMap.newKeySet();
     volatile boolean revoked;
 
+    private final Path folder;
+    private final Charter charter;
     private final Network network = new Network(2);
-    private final List<Member> members = new ArrayList<>();
+    private final List<Member> members = new CopyOnWriteArrayList<>();
     private final Settings settings =
             Settings.of(List.of(60L), 900, 300, 2, PARTITIONS).withSpread(Math.min(4, PARTITIONS));
 
@@ -92,33 +96,52 @@ final class MockNodes implements AutoCloseable {
             clientPort.close();
             peerPort.close();
         }
+
+        private void stop() {
+            kill();
+            ingest.close();
+            caller.close();
+            peers.close();
+        }
     }
 
     MockNodes(Path folder) throws IOException {
+        this.folder = folder;
         while (nodes.size() < 3) {
             bind();
         }
-        Charter charter =
-                new Charter(1, "test", "peer", 1, 2, "", settings, Retention.defaults(settings), false, members);
-        for (Node node : nodes) {
-            Path data = folder.resolve(node.self.name());
-            NodeConfig config =
-                    new NodeConfig(charter, node.self, "127.0.0.1", List.of(), data, false, null, Duration.ZERO);
-            node.caller = new LeaderCaller(node.peers, config);
-            node.ingest = new Ingest(
-                    config,
-                    network.loops().next(),
-                    node.peers,
-                    node.caller.leaders(),
-                    link(),
-                    node::statuses,
-                    (p, events) -> {
-                        node.runs.incrementAndGet();
-                        return node.ingress.submit(p, events);
-                    },
-                    node::judge);
-            node.ingest.serve(node.clientPort, node.peerPort);
-        }
+        charter = new Charter(
+                1, "test", "peer", 1, 2, "", settings, Retention.defaults(settings), false, List.copyOf(members));
+        nodes.forEach(node -> start(node, node.self.name()));
+    }
+
+    private void start(Node node, String disk) {
+        NodeConfig config = new NodeConfig(
+                charter, node.self, "127.0.0.1", List.of(), folder.resolve(disk), false, null, Duration.ZERO);
+        node.caller = new LeaderCaller(node.peers, config);
+        node.ingest = new Ingest(
+                config,
+                network.loops().next(),
+                node.peers,
+                node.caller.leaders(),
+                link(),
+                node::statuses,
+                (p, events) -> {
+                    node.runs.incrementAndGet();
+                    return node.ingress.submit(p, events);
+                },
+                node::judge);
+        node.ingest.serve(node.clientPort, node.peerPort);
+    }
+
+    /** Starts a node with an empty disk, in the place of one that is stopped for good. */
+    Node replace(int old, String name) {
+        nodes.get(old).stop();
+        Node node = listening(name);
+        start(node, name + "-on-" + node.self.port());
+        nodes.set(old, node);
+        members.set(old, node.self);
+        return node;
     }
 
     ClientBuilder client() {
@@ -142,12 +165,7 @@ final class MockNodes implements AutoCloseable {
 
     @Override
     public void close() {
-        for (Node node : nodes) {
-            node.kill();
-            node.ingest.close();
-            node.caller.close();
-            node.peers.close();
-        }
+        nodes.forEach(Node::stop);
         network.close();
     }
 
@@ -167,16 +185,23 @@ final class MockNodes implements AutoCloseable {
     }
 
     private void bind() {
+        Node node = listening("node-" + nodes.size());
+        members.add(node.self);
+        nodes.add(node);
+    }
+
+    private Node listening(String name) {
         Node node = new Node();
         int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
         try {
             node.clientPort.listen("127.0.0.1", port + 1);
             node.peerPort.listen("127.0.0.1", port + 2);
-            node.self = new Member("node-" + nodes.size(), "127.0.0.1", port, null);
-            members.add(node.self);
-            nodes.add(node);
+            node.self = new Member(name, "127.0.0.1", port, null);
+            return node;
         } catch (IOException taken) {
             node.kill();
+            node.peers.close();
+            return listening(name);
         }
     }
 
@@ -193,7 +218,10 @@ final class MockNodes implements AutoCloseable {
                 getClass().getClassLoader(),
                 new Class<?>[] {ClusterLink.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
-                    case "members" -> members;
+                    case "members", "keepers" ->
+                        members.stream()
+                                .sorted(Comparator.comparing(Member::name))
+                                .toList();
                     case "timeline" -> Timeline.EMPTY.withTick(LOG_TIME_S);
                     case "placement" -> groups().collect(Collectors.toMap(group -> group, group -> names()));
                     case "authenticate" -> grant((String) arguments[0]);

@@ -13,12 +13,17 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
+import dev.switchyard.server.ingest.refused.RefusalListing;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusalsTest extends IngestFixture {
     private static final String CUT_EMOJI = "key\uD83D";
@@ -104,6 +109,59 @@ class RefusalsTest extends IngestFixture {
         assertThat(refused(2, null)).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"node-", "successor-"})
+    void refusalsOutliveEveryDiskOrNodeBeingReplacedInTurn(String newName) throws Exception {
+        post(0, 0, 20_000, Instant.EPOCH).join();
+        first.ingest.refusals().keepInvalid(decode("{}").invalid()).join();
+
+        for (int old = 0; old < 3; old++) {
+            MockNodes.Node fresh = cluster.replace(old, newName + old);
+            await(() -> fresh.ingest.refusals().awaited().isEmpty());
+        }
+
+        cluster.nodes.get(0).kill();
+        cluster.nodes.get(1).kill();
+        RefusalListing listing = cluster.nodes.get(2).ingest.refusals().listing();
+        Set<String> ids = new HashSet<>();
+        String after = null;
+        do {
+            LateEvents page = listing.late(null, after, 10_000).join();
+            page.events().forEach(event -> ids.add(event.id()));
+            after = page.next();
+        } while (after != null);
+        assertThat(ids).hasSize(20_000);
+        assertThat(refused(2, null)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'subject':'acme','id':'1','type':'m{'subject':'globex','id':'2'}",
+                "{'subject':'acme','data':{'subject':'globex','id':'2'}",
+                "{'subject':'acme','data':{'subject':'globex','id':'2'}}",
+                "{'subject':'acme','id':'1','source':'globex','id':'2'}",
+                "{'subject':'acme','type':'globex','subject':'globex'}",
+                "{'subject':'acme','data':globex"
+            })
+    void aTenantSeesNothingOfATornLineButThatItWasRefused(String torn) {
+        first.ingest.refusals().keepInvalid(decode(torn).invalid()).join();
+        first.ingest
+                .refusals()
+                .keepInvalid(decode("{'subject':'acme','id':'whole'}").invalid())
+                .join();
+
+        RefusedEvents own = first.ingest
+                .refusals()
+                .listing()
+                .invalidOrEarly("acme", false, null, 10)
+                .join();
+
+        assertThat(own.events()).hasSize(2);
+        assertThat(own.toString()).doesNotContain("globex").contains("{\"subject\":\"acme\",\"id\":\"whole\"}");
+        assertThat(refused(0, "acme").toString()).contains("globex");
+    }
+
     private BatchResult send(EventBatch batch) throws Exception {
         try (SwitchyardClient client = cluster.client().connect()) {
             return client.send(batch).join();
@@ -127,7 +185,7 @@ class RefusalsTest extends IngestFixture {
                 .ingest
                 .refusals()
                 .listing()
-                .invalidOrEarly(tenant, null, 1000)
+                .invalidOrEarly(tenant, true, null, 1000)
                 .join()
                 .events();
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param memory for identities
  * @param warmingUp whether it is still compiling the code that a partition's leader runs
  * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
+ * @param awaitsRefusalsOf the members whose lists of refused events it has yet to copy its share from
  * @param witnessedMs the time by its {@link TimeWitness}; null if that cannot tell
  * @param certificateExpires null without TLS
  * @param process differs with each start of the node
@@ -33,6 +34,7 @@ public record Heartbeat(
         Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
+        List<String> awaitsRefusalsOf,
         @Nullable Long witnessedMs,
         @Nullable Instant certificateExpires,
         long process) {
@@ -110,6 +112,7 @@ public record Heartbeat(
                 Remembered.ALL,
                 Strain.IDLE,
                 false,
+                List.of(),
                 List.of(),
                 witnessedMs,
                 null,

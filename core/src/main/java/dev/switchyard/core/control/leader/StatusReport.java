@@ -71,8 +71,9 @@ public record StatusReport(
         List<Status.Group> groups = roster.placement().keySet().stream()
                 .map(group -> group(group, leaders.get(group), room))
                 .toList();
-        boolean caughtUp =
+        boolean replicasCaughtUp =
                 degraded == null && timeline.timeS() > 0 && groups.stream().allMatch(group -> caughtUp(group, askedMs));
+        List<String> copying = replicasCaughtUp ? copyingRefusals() : List.of();
         List<Status.Node> nodes = nodes(groups);
         long certainSinceS = latestOfNodes(Heartbeat.Remembered::certainSinceS);
         HoldReport holds =
@@ -82,9 +83,9 @@ public record StatusReport(
                 Release.NUMBER,
                 Words.time(timeline.timeS()),
                 timeline.routing().newestNumber(),
-                caughtUp,
+                replicasCaughtUp && copying.isEmpty(),
                 degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
-                warnings(nodes, groups),
+                warnings(nodes, groups, copying),
                 charter.settings(),
                 config.retention(),
                 Words.time(Math.max(firstTickS(), latestOfNodes(Heartbeat.Remembered::sinceS))),
@@ -119,7 +120,7 @@ public record StatusReport(
                 .reduce(0, Math::max);
     }
 
-    private List<String> warnings(List<Status.Node> nodes, List<Status.Group> groups) {
+    private List<String> warnings(List<Status.Node> nodes, List<Status.Group> groups, List<String> copying) {
         List<String> warnings = new ArrayList<>();
         if (clockTrouble != null) {
             warnings.add(clockTrouble.message());
@@ -137,7 +138,21 @@ public record StatusReport(
         if (!homeless.isEmpty()) {
             warnings.add(noRoom(homeless));
         }
+        if (!copying.isEmpty()) {
+            warnings.add("Refused events are still being copied to " + String.join(", ", copying)
+                    + ". Until that ends, stop no other node. If it lasts, see their logs.");
+        }
         return warnings;
+    }
+
+    /** A member that is down has nothing to give, and is asked again when it returns. */
+    private List<String> copyingRefusals() {
+        return census.allUp(nowMs).stream()
+                .map(NodeReports.Heard::beat)
+                .filter(beat -> beat.awaitsRefusalsOf().stream().anyMatch(peer -> census.up(peer, nowMs) != null))
+                .map(beat -> beat.member().name())
+                .sorted()
+                .toList();
     }
 
     private static String noRoom(List<Status.Group> groups) {

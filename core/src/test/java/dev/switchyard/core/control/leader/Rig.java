@@ -69,6 +69,7 @@ final class Rig {
     final Map<GroupId, Long> replicaBytes = new HashMap<>();
     final List<ReplicaInstruction> handovers = new ArrayList<>();
     final Set<String> warmingUp = new HashSet<>();
+    final Map<String, List<String>> awaitsRefusalsOf = new HashMap<>();
     final Set<String> behindInLedger = new HashSet<>();
     final Set<String> down = new HashSet<>();
     final Map<String, Long> skewMs = new HashMap<>();
@@ -268,6 +269,7 @@ final class Rig {
                                 strain(name),
                                 warmingUp.contains(name),
                                 List.of(),
+                                awaitsRefusalsOf.getOrDefault(name, List.of()),
                                 witness.timeMs(nowMs),
                                 certificates.get(name),
                                 0),

@@ -52,8 +52,10 @@ public final class LateBilling {
     private static List<Refusal> counted(List<Refusal> sent, BatchResult result) {
         return IntStream.range(0, sent.size())
                 .filter(event -> result.verdict(event).isCounted())
-                .mapToObj(event ->
-                        Refusal.settled(result.loggedAtS(event), sent.get(event).event()))
+                .mapToObj(event -> Refusal.settled(
+                        sent.get(event).origin(),
+                        result.loggedAtS(event),
+                        sent.get(event).event()))
                 .toList();
     }
 

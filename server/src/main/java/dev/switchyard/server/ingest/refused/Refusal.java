@@ -12,30 +12,36 @@ import java.util.Map;
 /**
  * One refused attempt, as nodes store it and pass it to each other.
  *
+ * @param origin the node that refused it, which decides {@link Origins where it is kept}
  * @param atS the log time then
  * @param code its verdict's, with any flag
  * @param detail empty if the verdict says it all
  * @param asText whether the event could not be decoded, and is as it was sent; otherwise it is in {@link EventFormat}
  */
-record Refusal(long atS, byte code, String detail, boolean asText, Bytes event) {
-    static Refusal of(long atS, InvalidEvent invalid) {
+record Refusal(String origin, long atS, byte code, String detail, boolean asText, Bytes event) {
+    static Refusal of(String origin, long atS, InvalidEvent invalid) {
         Bytes text = invalid.text();
         Bytes start = new Bytes(text.array(), text.offset(), Math.min(text.length(), EventFormat.MAX_REST_BYTES));
-        return new Refusal(atS, Verdict.INVALID.code(), invalid.problem(), true, start);
+        return new Refusal(origin, atS, Verdict.INVALID.code(), invalid.problem(), true, start);
     }
 
     /** Says that a late event has since counted. It takes the place of the event's refusal, and hides its copies. */
-    static Refusal settled(long atS, Bytes event) {
-        return new Refusal(atS, Verdict.ADJUSTED.code(), "", false, event);
+    static Refusal settled(String origin, long atS, Bytes event) {
+        return new Refusal(origin, atS, Verdict.ADJUSTED.code(), "", false, event);
     }
 
     boolean isSettled() {
         return code == Verdict.ADJUSTED.code();
     }
 
+    /** Whether it tells how its identity stands, where the other does not. */
+    boolean supersedes(Refusal other) {
+        return atS > other.atS || (atS == other.atS && isSettled() && !other.isSettled());
+    }
+
     /** Of two entries for one identity, the one that tells how it stands. */
     static Refusal newer(Refusal one, Refusal other) {
-        return one.atS > other.atS || (one.atS == other.atS && !other.isSettled()) ? one : other;
+        return other.supersedes(one) ? other : one;
     }
 
     Verdict verdict() {
@@ -55,7 +61,8 @@ record Refusal(long atS, byte code, String detail, boolean asText, Bytes event) 
     }
 
     Encoder write(Encoder out) {
-        return out.putSigned(atS)
+        return out.putString(origin)
+                .putSigned(atS)
                 .putByte(code)
                 .putString(detail)
                 .putBoolean(asText)
@@ -63,6 +70,11 @@ record Refusal(long atS, byte code, String detail, boolean asText, Bytes event) 
     }
 
     static Refusal read(Decoder in) {
-        return new Refusal(in.getSigned(), (byte) in.getByte(), in.getString(), in.getBoolean(), in.getBytes());
+        return read(in.getString(), in);
+    }
+
+    /** Reads what follows the origin. */
+    static Refusal read(String origin, Decoder in) {
+        return new Refusal(origin, in.getSigned(), (byte) in.getByte(), in.getString(), in.getBoolean(), in.getBytes());
     }
 }

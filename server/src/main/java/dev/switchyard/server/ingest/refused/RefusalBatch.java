@@ -3,7 +3,6 @@ package dev.switchyard.server.ingest.refused;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.routing.IngestProtocol;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,7 +19,7 @@ record RefusalBatch(RefusalList list, Bytes message) {
         Builder(RefusalList list, long maxBytes) {
             this.list = list;
             this.maxBytes = maxBytes;
-            message = IngestProtocol.start().putString(list.name());
+            message = RefusalWire.start().putString(list.name());
         }
 
         void add(Refusal refusal) {
@@ -38,11 +37,11 @@ record RefusalBatch(RefusalList list, Bytes message) {
     }
 
     static RefusalBatch decode(Bytes message) {
-        return new RefusalBatch(RefusalList.valueOf(IngestProtocol.open(message).getString()), message);
+        return new RefusalBatch(RefusalList.valueOf(RefusalWire.open(message).getString()), message);
     }
 
     List<Refusal> refusals() {
-        Decoder in = IngestProtocol.open(message);
+        Decoder in = RefusalWire.open(message);
         in.getString();
         List<Refusal> refusals = new ArrayList<>();
         while (in.hasMore()) {

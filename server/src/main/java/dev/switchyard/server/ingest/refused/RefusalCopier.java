@@ -3,37 +3,45 @@ package dev.switchyard.server.ingest.refused;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
-/** Sends this node's refusals to the next two members that answer, so that they outlive this node. */
+/** Sends this node's refusals to the next two keepers that answer, so that they outlive this node. */
 final class RefusalCopier {
     private static final int COPIES = 2;
     private static final int MOST_PEERS_TRIED = 5;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     /** So that a peer that is frozen holds little memory here, and delays no copy to another. */
     private static final long MAX_UNANSWERED_BYTES = 4L << 20;
+    /** A peer that is told reads this node's whole lists, and in a flood it misses copies all the time. */
+    private static final long TELL_EVERY_MS = 30_000;
+
+    private static final long TELL_RETRY_MS = 1_000;
 
     private final String self;
     private final Rpc peers;
-    private final Supplier<List<Member>> members;
+    private final ClusterLink link;
     private final Map<String, AtomicLong> unansweredBytes = new ConcurrentHashMap<>();
+    /** The peers that may lack some of this node's refusals, and have yet to be told. */
+    private final Set<String> missed = ConcurrentHashMap.newKeySet();
 
-    RefusalCopier(String self, Rpc peers, Supplier<List<Member>> members) {
+    private final Map<String, Long> quietUntilMs = new ConcurrentHashMap<>();
+
+    RefusalCopier(String self, Rpc peers, ClusterLink link) {
         this.self = self;
         this.peers = peers;
-        this.members = members;
+        this.link = link;
     }
 
     /** Completes normally, once one peer has the batch or none will. */
@@ -48,18 +56,37 @@ final class RefusalCopier {
 
     /** Completes normally, once every member that answers has the batch, this one included. */
     CompletableFuture<Void> copyToAll(RefusalBatch batch) {
-        return CompletableFuture.allOf(members.get().stream()
+        return CompletableFuture.allOf(link.members().stream()
                 .map(member -> peers.call(member.peerAddress(), IngestProtocol.COPY_REFUSALS, TIMEOUT, batch.message())
                         .exceptionally(failure -> Bytes.EMPTY))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
+    /** What the peers missed before this node started is forgotten, so they are told as if they had. */
+    void assumeMissed() {
+        nextMembers().stream().limit(COPIES).forEach(peer -> missed.add(peer.name()));
+    }
+
+    /** Has each peer that missed a copy fetch this node's lists. */
+    void tellOfMissed() {
+        long nowMs = Loops.nowMs();
+        for (Member peer : link.members()) {
+            String name = peer.name();
+            if (nowMs >= quietUntilMs.getOrDefault(name, 0L) && missed.remove(name)) {
+                quietUntilMs.put(name, nowMs + TELL_EVERY_MS);
+                Bytes message = RefusalWire.start().putString(self).bytes();
+                peers.call(peer.peerAddress(), IngestProtocol.FETCH_REFUSALS, TIMEOUT, message)
+                        .exceptionally(failure -> {
+                            quietUntilMs.put(name, Loops.nowMs() + TELL_RETRY_MS);
+                            missed.add(name);
+                            return Bytes.EMPTY;
+                        });
+            }
+        }
+    }
+
     private Queue<Member> nextMembers() {
-        List<Member> all = members.get();
-        int own = all.stream().map(Member::name).toList().indexOf(self);
-        return IntStream.rangeClosed(1, all.size())
-                .mapToObj(step -> all.get((own + step) % all.size()))
-                .filter(member -> !member.name().equals(self))
+        return Origins.following(self, link.keepers()).stream()
                 .limit(MOST_PEERS_TRIED)
                 .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     }
@@ -72,6 +99,7 @@ final class RefusalCopier {
         }
         AtomicLong unanswered = unansweredBytes.computeIfAbsent(peer.name(), name -> new AtomicLong());
         if (unanswered.get() > MAX_UNANSWERED_BYTES) {
+            missed.add(peer.name());
             return sendToNext(batch, untried, taken);
         }
         int bytes = batch.message().length();
@@ -79,6 +107,9 @@ final class RefusalCopier {
         return peers.call(peer.peerAddress(), IngestProtocol.COPY_REFUSALS, TIMEOUT, batch.message())
                 .whenComplete((reply, failure) -> unanswered.addAndGet(-bytes))
                 .thenRun(() -> taken.complete(null))
-                .exceptionallyCompose(failure -> sendToNext(batch, untried, taken));
+                .exceptionallyCompose(failure -> {
+                    missed.add(peer.name());
+                    return sendToNext(batch, untried, taken);
+                });
     }
 }

@@ -25,10 +25,11 @@ final class RefusalKeeper implements AutoCloseable {
     private static final long MAX_QUEUED_BYTES =
             Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 32);
     private static final int MAX_READS = 16;
-    private static final long SYNC_MS = 1_000;
 
     private final Path folder;
+    private final String self;
     private final long maxBytes;
+    private final Runnable onLoss;
     private final ScheduledExecutorService loop = Loops.start("refusals");
     private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -37,12 +38,14 @@ final class RefusalKeeper implements AutoCloseable {
     /** Opened by the first refusal or listing that needs it: most nodes never do. */
     private @Nullable RefusalStore store;
 
-    private boolean syncDue;
     private boolean failing;
 
     private record Queued(RefusalBatch batch, int own, CompletableFuture<Void> written) {}
 
-    RefusalKeeper(Path folder, long maxBytes) {
+    /** @param onLoss runs once a damaged store has been set aside */
+    RefusalKeeper(Path folder, String self, long maxBytes, Runnable onLoss) {
+        this.self = self;
+        this.onLoss = onLoss;
         this.folder = folder;
         this.maxBytes = maxBytes;
     }
@@ -58,7 +61,7 @@ final class RefusalKeeper implements AutoCloseable {
     }
 
     /**
-     * Completes once the write has been tried.
+     * Completes once the refusals are on disk, and fails if they cannot be written.
      *
      * @param own how many of the refusals this node made itself
      */
@@ -79,7 +82,6 @@ final class RefusalKeeper implements AutoCloseable {
         loop.execute(() -> {
             loop.shutdown();
             write();
-            sync();
             closeStore();
         });
         try {
@@ -104,32 +106,27 @@ final class RefusalKeeper implements AutoCloseable {
                             own,
                             newlySkipped);
             failing = false;
-            syncSoon();
+            batch.forEach(queued -> queued.written.complete(null));
         } catch (IOException | RocksDBException | RuntimeException e) {
             skipped.addAndGet(newlySkipped + own);
-            complain(e);
+            RpcException failure = failed(e);
+            batch.forEach(queued -> queued.written.completeExceptionally(failure));
         }
-        for (Queued queued : batch) {
-            queuedBytes.addAndGet(-queued.batch.message().length());
-            queued.written.complete(null);
-        }
+        batch.forEach(queued -> queuedBytes.addAndGet(-queued.batch.message().length()));
     }
 
-    private void syncSoon() {
-        if (!syncDue) {
-            syncDue = true;
-            loop.schedule(this::sync, SYNC_MS, TimeUnit.MILLISECONDS);
-        }
+    /** Completes once this node has on disk what another node's entries say. */
+    CompletableFuture<Void> merge(List<RefusalPage.Entry> entries) {
+        return entries.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(() -> mergeNow(entries), loop);
     }
 
-    private void sync() {
-        syncDue = false;
+    private void mergeNow(List<RefusalPage.Entry> entries) {
         try {
-            if (store != null) {
-                store.sync();
-            }
-        } catch (RocksDBException e) {
-            complain(e);
+            open().merge(entries);
+        } catch (IOException | RocksDBException e) {
+            throw failed(e);
         }
     }
 
@@ -145,26 +142,35 @@ final class RefusalKeeper implements AutoCloseable {
         try {
             return Files.exists(folder)
                     ? open().read(query, skipped.get())
-                    : new RefusalPage(List.of(), false, skipped.get());
+                    : new RefusalPage(List.of(), null, skipped.get());
         } catch (IOException | RocksDBException e) {
-            throw new RpcException(RpcException.Kind.FAILED, "cannot read the refused events: " + e.getMessage());
+            throw failed(e);
         }
     }
 
     private RefusalStore open() throws IOException, RocksDBException {
         if (store == null) {
-            store = RefusalStore.open(folder, maxBytes);
+            store = RefusalStore.open(folder, self, maxBytes, onLoss);
         }
         return store;
     }
 
-    private void complain(Exception failure) {
+    private RpcException failed(Exception cause) {
         if (!failing) {
-            LOG.warn("Refused events are not being kept in {}", folder, failure);
+            LOG.warn("The refused events in {} cannot be read or written", folder, cause);
         }
         failing = true;
         // After a failed write RocksDB stays read-only until it is opened again.
         closeStore();
+        if (RefusalStore.isDamage(cause)) {
+            try {
+                RefusalStore.setAside(folder, cause);
+                onLoss.run();
+            } catch (IOException e) {
+                LOG.warn("The damaged store {} cannot be set aside", folder, e);
+            }
+        }
+        return new RpcException(RpcException.Kind.FAILED, "the store of refused events failed: " + cause.getMessage());
     }
 
     private void closeStore() {

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the whole cluster's refused events, by merging a page from every node. */
@@ -51,11 +52,18 @@ public final class RefusalListing {
                         page.refusals.stream().map(RefusalText::late).toList(), page.next, page.dropped, page.missing));
     }
 
-    /** As {@link #late}. */
-    public CompletableFuture<RefusedEvents> invalidOrEarly(@Nullable String tenant, @Nullable String after, int limit) {
+    /**
+     * As {@link #late}.
+     *
+     * @param seesAll whether the reader may see every tenant's events
+     */
+    public CompletableFuture<RefusedEvents> invalidOrEarly(
+            @Nullable String tenant, boolean seesAll, @Nullable String after, int limit) {
         return list(RefusalList.INVALID_OR_EARLY, tenant, after, limit)
                 .thenApply(page -> new RefusedEvents(
-                        page.refusals.stream().map(RefusalText::refused).toList(),
+                        page.refusals.stream()
+                                .map(refusal -> RefusalText.refused(refusal, seesAll))
+                                .toList(),
                         page.next,
                         page.dropped,
                         page.missing));
@@ -77,7 +85,12 @@ public final class RefusalListing {
         }
         int perNode = Math.min(limit, Math.max(MIN_NODE_ENTRIES, 4 * limit / nodes.size()));
         Bytes query = new RefusalQuery(
-                        list, new RefusalKeys().prefix(tenant), cursor(after), perNode, MAX_FETCH_BYTES / nodes.size())
+                        list,
+                        new RefusalKeys().prefix(tenant),
+                        Origins.ALL,
+                        cursor(after),
+                        perNode,
+                        MAX_FETCH_BYTES / nodes.size())
                 .encode();
         Set<String> missing = ConcurrentHashMap.newKeySet();
         List<CompletableFuture<RefusalPage>> pages = nodes.stream()
@@ -107,10 +120,8 @@ public final class RefusalListing {
                 .forEach(entry -> merged.merge(
                         entry.key(), entry, (a, b) -> new Entry(a.key(), Refusal.newer(a.refusal(), b.refusal()))));
         // Past the end of a page that was cut short, that node's events would be passed over.
-        Optional<byte[]> completeTo = pages.stream()
-                .filter(RefusalPage::more)
-                .map(page -> page.entries().get(page.entries().size() - 1).key())
-                .min(KEY_ORDER);
+        Optional<byte[]> completeTo =
+                pages.stream().flatMap(page -> Stream.ofNullable(page.readTo())).min(KEY_ORDER);
         Map<byte[], Entry> complete = completeTo.isEmpty() ? merged : merged.headMap(completeTo.get(), true);
         List<Entry> open = complete.values().stream()
                 .filter(entry -> !entry.refusal().isSettled())

@@ -2,14 +2,19 @@ package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
-import dev.switchyard.routing.IngestProtocol;
 
-/** Asks a node for the entries whose keys start with a prefix and come after a key. It gets at least one, if any. */
-record RefusalQuery(RefusalList list, byte[] prefix, byte[] after, int maxEntries, int maxBytes) {
+/**
+ * Asks a node for the entries of some origins whose keys start with a prefix and come after a key.
+ *
+ * @param maxBytes of entries read, those of other origins included; at least one is
+ */
+record RefusalQuery(RefusalList list, byte[] prefix, Origins origins, byte[] after, int maxEntries, int maxBytes) {
     Bytes encode() {
-        return IngestProtocol.start()
+        return RefusalWire.start()
                 .putString(list.name())
                 .putBytes(Bytes.of(prefix))
+                .putString(origins.after())
+                .putString(origins.last())
                 .putBytes(Bytes.of(after))
                 .putVarint(maxEntries)
                 .putVarint(maxBytes)
@@ -17,10 +22,11 @@ record RefusalQuery(RefusalList list, byte[] prefix, byte[] after, int maxEntrie
     }
 
     static RefusalQuery decode(Bytes request) {
-        Decoder in = IngestProtocol.open(request);
+        Decoder in = RefusalWire.open(request);
         return new RefusalQuery(
                 RefusalList.valueOf(in.getString()),
                 in.getBytes().copy(),
+                new Origins(in.getString(), in.getString()),
                 in.getBytes().copy(),
                 in.getInt(),
                 in.getInt());

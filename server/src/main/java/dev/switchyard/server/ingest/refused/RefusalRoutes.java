@@ -12,14 +12,21 @@ import org.jspecify.annotations.Nullable;
 /** {@code GET /v1/late-events} and {@code GET /v1/refused-events}. */
 public final class RefusalRoutes {
     private interface Lister {
-        CompletableFuture<?> list(@Nullable String tenant, @Nullable String after, int limit);
+        CompletableFuture<?> list(Request request, @Nullable String after, int limit);
     }
 
     private RefusalRoutes() {}
 
     public static List<Route> of(Refusals refusals) {
         RefusalListing listing = refusals.listing();
-        return List.of(route("/v1/late-events", listing::late), route("/v1/refused-events", listing::invalidOrEarly));
+        return List.of(
+                route(
+                        "/v1/late-events",
+                        (request, after, limit) -> listing.late(request.visibleTenant(), after, limit)),
+                route(
+                        "/v1/refused-events",
+                        (request, after, limit) -> listing.invalidOrEarly(
+                                request.visibleTenant(), Access.READ_ALL.allows(request.grant()), after, limit)));
     }
 
     private static Route route(String path, Lister lister) {
@@ -29,8 +36,7 @@ public final class RefusalRoutes {
     private static CompletableFuture<Response> list(Lister lister, Request request) {
         int limit = (int) request.number("limit", 1, 10_000, 1_000);
         try {
-            return lister.list(request.visibleTenant(), request.optional("after"), limit)
-                    .thenApplyAsync(Response::json);
+            return lister.list(request, request.optional("after"), limit).thenApplyAsync(Response::json);
         } catch (IllegalArgumentException e) {
             throw Problem.badRequest(String.valueOf(e.getMessage()));
         }

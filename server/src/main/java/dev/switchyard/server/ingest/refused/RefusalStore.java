@@ -3,16 +3,16 @@ package dev.switchyard.server.ingest.refused;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Verdict;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactionOptionsFIFO;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.InfoLogLevel;
@@ -33,22 +33,20 @@ import org.slf4j.LoggerFactory;
  */
 final class RefusalStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RefusalStore.class);
-    private static final int FORMAT = 2;
-    /** Has only a time and an event, which was too late. */
-    private static final int FIRST_FORMAT = 1;
-
     private static final byte MARKER_TAG = 0;
     private static final int FILES = 32;
 
+    private final String self;
     private final CompactionOptionsFIFO fifo;
     private final Options options;
-    private final WriteOptions unsynced;
+    private final WriteOptions synced;
     private final RocksDB db;
     private final RefusalKeys keys = new RefusalKeys();
     private long written;
     private long skipped;
 
-    RefusalStore(Path folder, long maxBytes) throws IOException, RocksDBException {
+    RefusalStore(Path folder, String self, long maxBytes) throws IOException, RocksDBException {
+        this.self = self;
         RocksDB.loadLibrary();
         Files.createDirectories(folder);
         fifo = new CompactionOptionsFIFO().setMaxTableFilesSize(maxBytes);
@@ -61,13 +59,13 @@ final class RefusalStore implements AutoCloseable {
                 .setAllowFAllocate(false)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
-        unsynced = new WriteOptions();
+        synced = new WriteOptions().setSync(true);
         db = RocksDB.open(options, folder.toString());
         try (RocksIterator last = db.newIterator()) {
             last.seekForPrev(marker(Long.MAX_VALUE));
             last.status();
             if (last.isValid()) {
-                Decoder in = open(last.value());
+                Decoder in = StoredRefusal.open(last.value());
                 written = in.getVarint();
                 skipped = in.getVarint();
             }
@@ -77,58 +75,100 @@ final class RefusalStore implements AutoCloseable {
         }
     }
 
-    /** Starts afresh if the folder is damaged. Some of its events may be nowhere else, so it is kept under another name. */
-    static RefusalStore open(Path folder, long maxBytes) throws IOException, RocksDBException {
+    /** Starts afresh if the folder is damaged. */
+    static RefusalStore open(Path folder, String self, long maxBytes, Runnable onLoss)
+            throws IOException, RocksDBException {
         try {
-            return new RefusalStore(folder, maxBytes);
+            return new RefusalStore(folder, self, maxBytes);
         } catch (RocksDBException e) {
-            if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
+            if (!isDamage(e)) {
                 throw e;
             }
-            Path aside = folder.resolveSibling(folder.getFileName() + "-damaged-" + System.currentTimeMillis());
-            Files.move(folder, aside);
-            LOG.warn(
-                    "The store of refused events is damaged ({}). It starts afresh, and the old one is in {}",
-                    e.getMessage(),
-                    aside);
-            return new RefusalStore(folder, maxBytes);
+            setAside(folder, e);
+            onLoss.run();
+            return new RefusalStore(folder, self, maxBytes);
         }
     }
 
+    static boolean isDamage(Exception failure) {
+        return failure instanceof RocksDBException rocks
+                && rocks.getStatus() != null
+                && rocks.getStatus().getCode() == Status.Code.Corruption;
+    }
+
+    /** Some of a damaged store's events may be nowhere else, so it is kept under another name. */
+    static void setAside(Path folder, Exception damage) throws IOException {
+        Path aside = folder.resolveSibling(folder.getFileName() + "-damaged-" + System.currentTimeMillis());
+        Files.move(folder, aside);
+        LOG.warn(
+                "The store of refused events is damaged ({}). It is copied again from other nodes, and the old one is in {}",
+                damage.getMessage(),
+                aside);
+    }
+
     /**
-     * The write survives the process at once, and the machine after {@link #sync}.
+     * Returns once they are on disk.
      *
      * @param own how many of them this node refused itself; copies are counted where they came from
      */
     void add(List<Refusal> refusals, int own, long newlySkipped) throws RocksDBException {
-        long count = written + own;
-        Set<ByteBuffer> added = new HashSet<>();
-        try (WriteBatch batch = new WriteBatch()) {
-            for (Refusal refusal : refusals) {
-                byte[] key = keys.of(refusal);
-                if (!refusal.isSettled()) {
-                    batch.put(key, refusal.write(start()).bytes().copy());
-                    added.add(ByteBuffer.wrap(key));
-                } else if (added.contains(ByteBuffer.wrap(key)) || db.get(key) != null) {
-                    // Only where it hides something, or a large backfill would push unbilled events out of the store.
-                    batch.put(
-                            key,
-                            Refusal.settled(refusal.atS(), Bytes.EMPTY)
-                                    .write(start())
-                                    .bytes()
-                                    .copy());
-                }
+        Map<ByteBuffer, Refusal> added = new HashMap<>();
+        for (Refusal refusal : refusals) {
+            ByteBuffer key = ByteBuffer.wrap(keys.of(refusal));
+            if (!refusal.isSettled()) {
+                added.put(key, refusal);
+                continue;
             }
-            Encoder totals = start().putVarint(count).putVarint(skipped + newlySkipped);
-            batch.put(marker(written), totals.bytes().copy());
-            db.write(unsynced, batch);
+            // Only where it hides something, or a large backfill would push unbilled events out of the store.
+            Refusal hidden = added.containsKey(key) ? added.get(key) : get(key.array());
+            if (hidden != null) {
+                added.put(key, Refusal.settled(hidden.origin(), refusal.atS(), Bytes.EMPTY));
+            }
         }
-        written = count;
-        skipped += newlySkipped;
+        write(added, own, newlySkipped);
     }
 
-    void sync() throws RocksDBException {
-        db.syncWal();
+    /** Adds those entries of another node's page that this store lacks, or has an older word on. */
+    void merge(List<RefusalPage.Entry> entries) throws RocksDBException {
+        Map<ByteBuffer, Refusal> added = new HashMap<>();
+        int own = 0;
+        try (RocksIterator cursor = db.newIterator()) {
+            cursor.seek(entries.get(0).key());
+            for (RefusalPage.Entry entry : entries) {
+                while (cursor.isValid() && Arrays.compareUnsigned(cursor.key(), entry.key()) < 0) {
+                    cursor.next();
+                }
+                Refusal refusal = entry.refusal();
+                boolean held = cursor.isValid() && Arrays.equals(cursor.key(), entry.key());
+                if (!held || refusal.supersedes(StoredRefusal.decode(cursor.value(), self))) {
+                    added.put(ByteBuffer.wrap(entry.key()), refusal);
+                    own += !held && !refusal.isSettled() && refusal.origin().equals(self) ? 1 : 0;
+                }
+            }
+            cursor.status();
+        }
+        write(added, own, 0);
+    }
+
+    private @Nullable Refusal get(byte[] key) throws RocksDBException {
+        byte[] value = db.get(key);
+        return value == null ? null : StoredRefusal.decode(value, self);
+    }
+
+    private void write(Map<ByteBuffer, Refusal> added, int own, long newlySkipped) throws RocksDBException {
+        if (added.isEmpty() && newlySkipped == 0) {
+            return;
+        }
+        try (WriteBatch batch = new WriteBatch()) {
+            for (Map.Entry<ByteBuffer, Refusal> entry : added.entrySet()) {
+                batch.put(entry.getKey().array(), StoredRefusal.encode(entry.getValue()));
+            }
+            Encoder totals = StoredRefusal.start().putVarint(written + own).putVarint(skipped + newlySkipped);
+            batch.put(marker(written), totals.bytes().copy());
+            db.write(synced, batch);
+        }
+        written += own;
+        skipped += newlySkipped;
     }
 
     RefusalPage read(RefusalQuery query, long newlySkipped) throws RocksDBException {
@@ -139,25 +179,29 @@ final class RefusalStore implements AutoCloseable {
             byte[] next = Arrays.copyOf(query.after(), query.after().length + 1);
             cursor.seek(Arrays.compareUnsigned(next, query.prefix()) > 0 ? next : query.prefix());
             List<RefusalPage.Entry> entries = new ArrayList<>();
+            byte[] readTo = query.after();
             int listed = 0;
             for (long bytes = 0;
                     matches(cursor, query) && listed < query.maxEntries() && bytes < query.maxBytes();
                     cursor.next()) {
                 byte[] value = cursor.value();
-                Refusal refusal = refusal(value);
-                entries.add(new RefusalPage.Entry(cursor.key(), refusal));
-                listed += refusal.isSettled() ? 0 : 1;
+                Refusal refusal = StoredRefusal.decode(value, self);
+                readTo = cursor.key();
+                if (query.origins().contains(refusal.origin())) {
+                    entries.add(new RefusalPage.Entry(readTo, refusal));
+                    listed += refusal.isSettled() ? 0 : 1;
+                }
                 bytes += RefusalKeys.LENGTH + value.length;
             }
             cursor.status();
-            return new RefusalPage(entries, matches(cursor, query), trimmed + skipped + newlySkipped);
+            return new RefusalPage(entries, matches(cursor, query) ? readTo : null, trimmed + skipped + newlySkipped);
         }
     }
 
     @Override
     public void close() {
         db.close();
-        unsynced.close();
+        synced.close();
         options.close();
         fifo.close();
     }
@@ -171,22 +215,5 @@ final class RefusalStore implements AutoCloseable {
                 .put(MARKER_TAG)
                 .putLong(writtenBefore)
                 .array();
-    }
-
-    private static Encoder start() {
-        return new Encoder().putByte(FORMAT);
-    }
-
-    private static Decoder open(byte[] value) {
-        int format = value[0] == FIRST_FORMAT ? FIRST_FORMAT : FORMAT;
-        return new Decoder(Bytes.of(value)).expectFormat(format, "the store of refused events");
-    }
-
-    /** The releases that wrote the first format could not tell whether a late event had counted. */
-    private static Refusal refusal(byte[] value) {
-        Decoder in = open(value);
-        return value[0] == FIRST_FORMAT
-                ? new Refusal(in.getSigned(), Verdict.MAY_HAVE_COUNTED, "", false, in.getRest())
-                : Refusal.read(in);
     }
 }

@@ -2,6 +2,8 @@ package dev.switchyard.server.ingest.refused;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -14,6 +16,7 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Verdict;
+import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Map;
@@ -43,9 +46,10 @@ final class RefusalText {
                 refusal.code() == Verdict.MAY_HAVE_COUNTED);
     }
 
-    static RefusedEvents.Event refused(Refusal refusal) {
+    /** @param seesAll whether the reader may see every tenant's events */
+    static RefusedEvents.Event refused(Refusal refusal, boolean seesAll) {
         if (refusal.asText()) {
-            return undecoded(refusal);
+            return seesAll || isOneTenants(refusal.event()) ? undecoded(refusal) : withheld(refusal);
         }
         LateEvents.Event event = late(refusal);
         boolean early = refusal.verdict() == Verdict.TOO_EARLY;
@@ -77,6 +81,39 @@ final class RefusalText {
                 null,
                 new String(refusal.event().copy(), UTF_8),
                 Instant.ofEpochSecond(refusal.atS()));
+    }
+
+    /** Even the cause is left out, since it may quote the text. */
+    private static RefusedEvents.Event withheld(Refusal refusal) {
+        return new RefusedEvents.Event(
+                "invalid",
+                "its text is not one well-formed event and may hold other tenants' data, so only a token for all tenants shows it",
+                refusal.attributes().get("subject"),
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                Instant.ofEpochSecond(refusal.atS()));
+    }
+
+    /** A torn line can run on into another tenant's event, at any depth. */
+    private static boolean isOneTenants(Bytes text) {
+        try (JsonParser json = Json.MAPPER.createParser(text.array(), text.offset(), text.length())) {
+            json.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+            int subjects = 0;
+            do {
+                subjects += json.nextToken() == JsonToken.FIELD_NAME
+                                && json.currentName().equalsIgnoreCase("subject")
+                        ? 1
+                        : 0;
+            } while (!json.getParsingContext().inRoot());
+            return subjects == 1 && json.nextToken() == null;
+        } catch (IOException broken) {
+            return false;
+        }
     }
 
     /** An invalid amount may have an exponent too large to spell out. */

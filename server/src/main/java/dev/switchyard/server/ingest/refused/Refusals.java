@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Keeps the events that this node refuses, here and on two other nodes. Trouble with that never changes a verdict. */
@@ -24,18 +25,23 @@ public final class Refusals implements AutoCloseable {
     private static final long MAX_LIST_BYTES = 512L << 20;
     private static final long MAX_WRITE_WAIT_MS = 200;
     private static final long MAX_COPY_WAIT_MS = 1_000;
+    private static final long LOOK_MS = 200;
 
+    private final String self;
     private final ClusterLink link;
     private final Map<RefusalList, RefusalKeeper> keepers = new EnumMap<>(RefusalList.class);
     private final RefusalCopier copier;
+    private final RefusalRefiller refiller;
     private final RefusalListing listing;
 
     public Refusals(Path data, String self, Rpc peers, ClusterLink link) {
+        this.self = self;
         this.link = link;
+        refiller = new RefusalRefiller(self, peers, link, this::keeper);
         for (RefusalList list : RefusalList.values()) {
-            keepers.put(list, new RefusalKeeper(data.resolve(list.folder), MAX_LIST_BYTES));
+            keepers.put(list, new RefusalKeeper(data.resolve(list.folder), self, MAX_LIST_BYTES, refiller::startOver));
         }
-        copier = new RefusalCopier(self, peers, link::members);
+        copier = new RefusalCopier(self, peers, link);
         listing = new RefusalListing(peers, link::members);
     }
 
@@ -58,7 +64,7 @@ public final class Refusals implements AutoCloseable {
         for (int index = 0; index < verdicts.codes().length && event.next(); index++) {
             if (verdicts.get(index) == Verdict.ADJUSTED) {
                 settled.add(Refusal.settled(
-                        verdicts.loggedAtS(), new Bytes(event.array(), event.offset(), event.length())));
+                        self, verdicts.loggedAtS(), new Bytes(event.array(), event.offset(), event.length())));
             }
         }
         return settled.taken == 0
@@ -77,16 +83,29 @@ public final class Refusals implements AutoCloseable {
     public CompletableFuture<Void> keepInvalid(List<InvalidEvent> events) {
         long nowS = link.timeline().timeS();
         RefusalBatch.Builder batch = begin(RefusalList.INVALID_OR_EARLY);
-        events.forEach(event -> batch.add(Refusal.of(nowS, event)));
+        events.forEach(event -> batch.add(Refusal.of(self, nowS, event)));
         return keep(batch);
     }
 
-    public void serve(RpcRegistry peerPort) {
+    /** @param loop for keeping the lists on three nodes */
+    public void serve(RpcRegistry peerPort, ScheduledExecutorService loop) {
+        copier.assumeMissed();
+        loop.scheduleWithFixedDelay(refiller::look, LOOK_MS, LOOK_MS, TimeUnit.MILLISECONDS);
+        loop.scheduleWithFixedDelay(copier::tellOfMissed, LOOK_MS, LOOK_MS, TimeUnit.MILLISECONDS);
+        peerPort.register(IngestProtocol.FETCH_REFUSALS, request -> {
+            refiller.fetchAgain(RefusalWire.open(request).getString());
+            return CompletableFuture.completedFuture(Bytes.EMPTY);
+        });
         peerPort.register(IngestProtocol.COPY_REFUSALS, request -> takeCopy(RefusalBatch.decode(request)));
         peerPort.register(IngestProtocol.LIST_REFUSALS, request -> {
             RefusalQuery query = RefusalQuery.decode(request);
             return keeper(query.list()).read(query).thenApply(RefusalPage::encode);
         });
+    }
+
+    /** The members that may have refusals which belong on this node, and which it has yet to fetch. */
+    public List<String> awaited() {
+        return refiller.awaited();
     }
 
     public RefusalListing listing() {
@@ -112,7 +131,7 @@ public final class Refusals implements AutoCloseable {
                         verdicts.details().getOrDefault(index, verdict == Verdict.INVALID ? Verdicts.BAD_FORMAT : "");
                 Bytes record = new Bytes(event.array(), event.offset(), event.length());
                 batches.computeIfAbsent(list, this::begin)
-                        .add(new Refusal(verdicts.loggedAtS(), verdicts.codes()[index], detail, false, record));
+                        .add(new Refusal(self, verdicts.loggedAtS(), verdicts.codes()[index], detail, false, record));
             }
         }
         return CompletableFuture.allOf(batches.values().stream().map(this::keep).toArray(CompletableFuture<?>[]::new))
@@ -144,18 +163,19 @@ public final class Refusals implements AutoCloseable {
 
     private CompletableFuture<Void> keep(RefusalBatch batch, int own) {
         return CompletableFuture.allOf(
-                keeper(batch.list()).add(batch, own).completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS),
+                keeper(batch.list())
+                        .add(batch, own)
+                        .exceptionally(counted -> null)
+                        .completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS),
                 copier.copy(batch).completeOnTimeout(null, MAX_COPY_WAIT_MS, TimeUnit.MILLISECONDS));
     }
 
-    /** It answers before the write: a copy in this node's memory already outlives the node that sent it. */
     private CompletableFuture<Bytes> takeCopy(RefusalBatch batch) {
         RefusalKeeper keeper = keeper(batch.list());
         if (keeper.room() <= 0) {
             throw new RpcException(RpcException.Kind.FAILED, "too many refusals are waiting for the disk");
         }
-        keeper.add(batch, 0);
-        return CompletableFuture.completedFuture(Bytes.EMPTY);
+        return keeper.add(batch, 0).thenApply(written -> Bytes.EMPTY);
     }
 
     private RefusalKeeper keeper(RefusalList list) {
