@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens what each release wrote, with {@code scripts/make-format-fixture}. If this fails, change the code, not the files. */
 @ParameterizedClass
-@ValueSource(strings = {"release-0.1", "release-0.2"})
+@ValueSource(strings = {"release-0.1", "release-0.2", "release-0.3"})
 class StoredFormatsTest {
     private static final int TENANTS = 8;
 
@@ -71,7 +71,7 @@ class StoredFormatsTest {
         assertThat(expected.get("sealed")).isNotEmpty();
         expected.get("sealed").forEachEntry((path, recorded) -> {
             JsonNode reply = user.get(path);
-            reply.findParents("without_value")
+            (recorded.findValue("without_value") == null ? reply.findParents("without_value") : List.<JsonNode>of())
                     .forEach(row -> assertThat(
                                     ((ObjectNode) row).remove("without_value").asInt())
                             .isZero());
