@@ -1,13 +1,14 @@
 package dev.switchyard.core.worker;
 
 import dev.switchyard.job.Aggregate;
+import dev.switchyard.job.Event;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.cloudevents.Decimals;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,22 +18,31 @@ import org.jspecify.annotations.Nullable;
  * @param by the fields that are its dimensions
  */
 record MeterDefinition(Meter meter, String type, String value, List<String> by) {
-    private static final Pattern DECIMAL = Pattern.compile("[+-]?\\d{1,100}(\\.\\d{1,100})?([eE][+-]?\\d{1,3})?");
-    /** Stripping the zeros of a longer number would take too long. */
-    private static final int MAX_PRECISION = 200;
+    private static final String AMOUNT = "value";
 
-    void addTo(Meters meters, Map<String, ?> data, @Nullable BigDecimal scale) {
+    void addTo(Meters meters, Event event, Map<String, ?> data, @Nullable BigDecimal scale) {
         Meter row = meter;
         for (String dimension : by) {
-            row = row.by(dimension, field(data, dimension));
+            row = row.by(dimension, label(event, data, dimension));
         }
-        Object found = field(data, value);
         if (meter.aggregate() == Aggregate.DISTINCT) {
-            meters.addDistinct(row, found);
+            meters.addDistinct(row, label(event, data, value));
         } else {
-            BigDecimal amount = amountOf(found);
+            BigDecimal amount = amountOf(field(data, value));
             meters.add(row, amount == null || scale == null ? amount : amount.multiply(scale));
         }
+    }
+
+    /** A job's {@code data} has the event's amount as a number, even if it was sent as a string. */
+    private static @Nullable Object label(Event event, Map<String, ?> data, String path) {
+        if (path.equals(AMOUNT) && event.attribute("data") instanceof Map<?, ?> sent) {
+            for (Map.Entry<?, ?> member : sent.entrySet()) {
+                if (member.getValue() instanceof String text && AMOUNT.equalsIgnoreCase((String) member.getKey())) {
+                    return text;
+                }
+            }
+        }
+        return field(data, path);
     }
 
     /** A member whose own name holds the dots comes before a nested one. */
@@ -48,18 +58,11 @@ record MeterDefinition(Meter meter, String type, String value, List<String> by) 
 
     /** Null for what could not be an event's own value either. */
     private static @Nullable BigDecimal amountOf(@Nullable Object found) {
-        Object read = found instanceof String text && DECIMAL.matcher(text).matches() ? new BigDecimal(text) : found;
-        if (!(read instanceof BigDecimal number)) {
-            return null;
+        if (found instanceof BigDecimal number
+                && number.signum() != 0
+                && new Amount().set(number).fits(Amount.MAX_DIGITS)) {
+            return number;
         }
-        if (fits(number)) {
-            return number.signum() == 0 ? BigDecimal.ZERO : number;
-        }
-        boolean padded = number.scale() > 0 && number.precision() <= MAX_PRECISION;
-        return padded && fits(number.stripTrailingZeros()) ? number.stripTrailingZeros() : null;
-    }
-
-    private static boolean fits(BigDecimal number) {
-        return new Amount().set(number).fits(Amount.MAX_DIGITS);
+        return found instanceof BigDecimal || found instanceof String ? Decimals.amountOf(found.toString()) : null;
     }
 }

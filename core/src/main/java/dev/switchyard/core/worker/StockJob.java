@@ -52,7 +52,7 @@ public final class StockJob implements Job {
         List<MeterDefinition> defined = definitions.isEmpty() ? null : definitions.get(event.meter());
         if (defined != null) {
             Map<String, @Nullable Object> data = event.data();
-            defined.forEach(definition -> definition.addTo(meters, data, scale));
+            defined.forEach(definition -> definition.addTo(meters, event, data, scale));
         } else if (scale == null || !event.hasValue()) {
             meters.addAsSent();
         } else {

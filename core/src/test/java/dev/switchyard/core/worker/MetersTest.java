@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,47 @@ class MetersTest {
         assertThat(show(rows.get(0))).isEqualTo("d distinct {} 16 3 12");
         assertThat(rows).filteredOn(row -> row.meter().equals("g")).hasSize(12 + 1);
         assertThat(show(rows.get(rows.size() - 1))).isEqualTo("s sum {} 16 14 5");
+    }
+
+    @Test
+    void aNamedFieldIsAnAmountExactlyIfItCouldBeTheEventsValue() {
+        List<Sample> events = Stream.of("'.5'", "'5.'", "'+.25e0001'", "0e50", "'.'", "'1e38'")
+                .map(MetersTest::withX)
+                .toList();
+
+        assertThat(shown(defined("[{'name':'s','type':'t','value':'x'}]"), events))
+                .containsExactly("s sum {} 6 2 8");
+    }
+
+    @Test
+    void equalNumbersAreOneValueHoweverLong() {
+        List<Sample> events = Stream.of(
+                        "1e200", "10e199", "1" + "0".repeat(200), "0", "0e300", "2.5", "2.5" + "0".repeat(900))
+                .map(MetersTest::withX)
+                .toList();
+
+        assertThat(shown(defined("[{'name':'d','type':'t','value':'x','aggregate':'distinct'}]"), events))
+                .containsExactly("d distinct {} 7 0 3");
+    }
+
+    @Test
+    void aStringInTheEventsValueIsTextAsInAnyOtherField() {
+        BigDecimal seven = BigDecimal.valueOf(7);
+        List<Sample> events = List.of(
+                event("t", 0, seven, "{'value':'007'}"),
+                event("t", 0, seven, "{'Value':'07'}"),
+                event("t", 0, seven, "{}"),
+                event("t", 0, seven, "{'value':'7'}"));
+
+        assertThat(shown(
+                        defined(
+                                "[{'name':'d','type':'t','aggregate':'distinct'},{'name':'s','type':'t','by':['value']}]"),
+                        events))
+                .containsExactlyInAnyOrder(
+                        "d distinct {} 4 0 3",
+                        "s sum {value=007} 1 0 7",
+                        "s sum {value=07} 1 0 7",
+                        "s sum {value=7} 2 0 14");
     }
 
     @ParameterizedTest

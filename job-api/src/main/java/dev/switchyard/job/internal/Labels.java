@@ -3,6 +3,7 @@ package dev.switchyard.job.internal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -48,10 +49,28 @@ public final class Labels {
         return isTooLong(text) || hasLoneSurrogate(text) ? start(text) + "…" + sha256(text) : text;
     }
 
+    /** Equal numbers get the same text. */
     private static String spell(BigDecimal number) {
-        return number.precision() + Math.abs((long) number.scale()) <= MAX_PLAIN_DIGITS
-                ? number.stripTrailingZeros().toPlainString()
-                : number.toString();
+        BigDecimal least = withoutTrailingZeros(number);
+        return least.precision() + Math.abs((long) least.scale()) <= MAX_PLAIN_DIGITS
+                ? least.toPlainString()
+                : least.toString();
+    }
+
+    /** The library divides once for each zero, which is too slow for a long number. */
+    private static BigDecimal withoutTrailingZeros(BigDecimal number) {
+        if ((long) number.scale() - number.precision() < Integer.MIN_VALUE) {
+            return number;
+        }
+        if (number.precision() <= MAX_PLAIN_DIGITS) {
+            return number.stripTrailingZeros();
+        }
+        String digits = number.unscaledValue().abs().toString();
+        int kept = digits.length();
+        while (digits.charAt(kept - 1) == '0') {
+            kept--;
+        }
+        return number.round(new MathContext(kept));
     }
 
     private static boolean isTooLong(String text) {

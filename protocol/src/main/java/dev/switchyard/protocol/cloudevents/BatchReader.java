@@ -53,13 +53,7 @@ final class BatchReader {
 
     /** Looks for the line breaks only if the body cannot be read without them. */
     DecodedEvents readLines() {
-        try {
-            readValues(new JsonScanner(body));
-        } catch (JsonScanner.Broken e) {
-            run.truncate(0);
-            problems.clear();
-            invalid.clear();
-            count = 0;
+        if (!tryValues(body)) {
             readEachLine();
         }
         return result();
@@ -70,17 +64,48 @@ final class BatchReader {
         return result();
     }
 
+    /** If the text is broken, it takes back what it has read of it. */
+    private boolean tryValues(Bytes text) {
+        int runSize = run.size();
+        int invalidBefore = invalid.size();
+        int countBefore = count;
+        try {
+            readValues(new JsonScanner(text));
+            return true;
+        } catch (JsonScanner.Broken e) {
+            run.truncate(runSize);
+            problems.tailMap(countBefore).clear();
+            invalid.subList(invalidBefore, invalid.size()).clear();
+            count = countBefore;
+            return false;
+        }
+    }
+
     private void readValues(JsonScanner json) {
         for (int first = json.peek(); first >= 0; first = json.peek()) {
             if (first == '[') {
                 for (boolean more = json.enter(']'); more; more = json.hasNext(']')) {
-                    readNext(json);
+                    readElement(json);
                 }
             } else if (first == '{') {
                 readNext(json);
             } else {
                 throw json.broken("'{' or '['");
             }
+        }
+    }
+
+    /** An element with bad punctuation costs only itself, as long as its quotes and brackets show where it ends. */
+    private void readElement(JsonScanner json) {
+        json.peek();
+        int from = json.position();
+        try {
+            readNext(json);
+        } catch (JsonScanner.Broken e) {
+            if (!json.skipBrackets(from)) {
+                throw e;
+            }
+            record(new InvalidEvent("the event is " + e.getMessage(), json.since(from)));
         }
     }
 
@@ -97,7 +122,7 @@ final class BatchReader {
             if (at == body.end() || body.array()[at] == '\n') {
                 // Files that were joined have a mark at the start of each.
                 Bytes line = Text.withoutByteOrderMark(new Bytes(body.array(), from, at - from));
-                if (new JsonScanner(line).peek() >= 0) {
+                if (!tryValues(line)) {
                     readAlone(line);
                 }
                 from = at + 1;

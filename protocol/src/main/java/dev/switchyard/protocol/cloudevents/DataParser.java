@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +77,7 @@ final class DataParser {
                     json.flag("data has the key " + json.text.quoted() + " and another that differs only in case");
                 }
                 hasValue = true;
-                readValue(json);
+                readValue(json, !kept);
             } else {
                 json.skip(DEPTH + 1);
             }
@@ -102,13 +104,15 @@ final class DataParser {
 
     /** Reads {@code data_base64}, and so the body in binary mode. Returns what is wrong with it, if anything. */
     @Nullable
-    String readBase64(String sent, Declared declared) {
+    String readBase64(String sent, Declared declared, @Nullable Charset charset) {
         Bytes content;
         try {
             byte[] decoded = Base64.getDecoder().decode(sent.replace("\n", "").replace("\r", ""));
-            content = Text.withoutByteOrderMark(Bytes.of(decoded));
+            content = Text.withoutByteOrderMark(OpaqueData.toUtf8(decoded, charset));
         } catch (IllegalArgumentException e) {
             return "'data_base64' is not Base64";
+        } catch (CharacterCodingException e) {
+            return "the data is not in the charset that its content type names, " + charset;
         }
         JsonScanner json = new JsonScanner(content);
         return declared == Declared.JSON && json.peek() >= 0
@@ -122,11 +126,14 @@ final class DataParser {
         return readOpaque(sent.bytes(), declared, "data", sent.toString());
     }
 
-    private void readValue(JsonScanner json) {
+    private void readValue(JsonScanner json, boolean dropped) {
         int first = json.peek();
         if (first == '"' || first == 'n' || startsNumber(first)) {
             json.skip(DEPTH + 1);
             json.flag(first == 'n' ? null : Decimals.read(json.text, draft.value));
+            if (dropped && first == '"') {
+                draft.spelling.set(json.text);
+            }
         } else {
             String problem = "data." + json.text + " must be a number or a numeric string";
             json.skip(DEPTH + 1);
@@ -171,12 +178,15 @@ final class DataParser {
                 readObject(json);
                 return problemAtEnd(json);
             } catch (JsonScanner.Broken e) {
-                if (declared != Declared.OTHER) {
+                if (declared != Declared.OTHER || OpaqueData.resemblesObject(content)) {
                     return "the data is " + e.getMessage();
                 }
                 draft.value.setAbsent();
+                draft.spelling.set(Text.EMPTY);
                 draft.data.truncate(0);
             }
+        } else if (OpaqueData.resemblesObject(content)) {
+            return "the data is JSON, but not in UTF-8; name its charset in its content type";
         }
         keep(key, Json.encode(sent));
         holdsEvent = isBatch(content);

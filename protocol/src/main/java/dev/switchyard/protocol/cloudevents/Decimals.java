@@ -6,8 +6,8 @@ import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads {@code data.value} exactly. */
-final class Decimals {
+/** Says what an amount is, in {@code data.value} and in any other field, and reads it exactly. */
+public final class Decimals {
     private static final Pattern NUMBER = Pattern.compile("[+-]?+(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?+\\d++)?+");
     private static final int MAX_CHARS = 200;
     private static final String TOO_WIDE = "has more than " + Amount.MAX_DIGITS + " digits on one side of the point";
@@ -21,6 +21,30 @@ final class Decimals {
         }
         String problem = readAny(text.toString(), into);
         return problem == null ? null : "data.value " + text.quoted() + " " + problem;
+    }
+
+    /** Null if the text could not be an event's value. */
+    public static @Nullable BigDecimal amountOf(String text) {
+        Amount amount = new Amount();
+        return text.length() <= MAX_CHARS && read(Text.of(text), amount) == null ? amount.toBigDecimal() : null;
+    }
+
+    /** Whether a number has no exponent, and no sign, point or zero that it could do without. */
+    static boolean isShortest(Text number) {
+        byte[] text = number.array;
+        int first = text[number.offset] == '-' ? number.offset + 1 : number.offset;
+        int last = number.end() - 1;
+        boolean fraction = false;
+        for (int at = first; at <= last; at++) {
+            if (text[at] == '.' && at > first && at < last) {
+                fraction = true;
+            } else if (!Text.isDigit(text[at])) {
+                return false;
+            }
+        }
+        boolean leadingZero =
+                first <= last && text[first] == '0' && (first < last ? text[first + 1] != '.' : first > number.offset);
+        return !leadingZero && !(fraction && text[last] == '0');
     }
 
     static boolean isNumber(String text) {

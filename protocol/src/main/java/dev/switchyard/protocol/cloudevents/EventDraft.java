@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 /** One event as its attributes arrive, in any order. Reused, so that a valid event allocates nothing. */
 final class EventDraft {
     private static final Bytes DATA_KEY = Bytes.of("\"data\":{".getBytes(UTF_8));
+    private static final Bytes VALUE_KEY = Bytes.utf8("\"value\":\"");
 
     final Text tenant = new Text();
     final Text meter = new Text();
     final Text source = new Text();
     final Text id = new Text();
     final Text scratch = new Text();
+    /** {@code data.value}, if it was sent as a string; otherwise empty. */
+    final Text spelling = new Text();
+
     final EventWriter head = new EventWriter();
     final Amount value = new Amount();
     /** The members of {@code rest} and of its {@code data}, each followed by a comma. */
@@ -49,6 +53,7 @@ final class EventDraft {
 
     void clear() {
         value.setAbsent();
+        spelling.set(Text.EMPTY);
         attributes.truncate(0);
         attributes.putByte('{');
         data.truncate(0);
@@ -61,12 +66,28 @@ final class EventDraft {
             attributes.putRaw(Bytes.utf8("\"time\":\"" + times.last() + "\","));
         }
         closeRest();
+        keepSpelling(attributes, 0, data.size() > 0);
         if (attributes.size() > EventFormat.MAX_REST_BYTES) {
             return "data and extensions take more than " + EventFormat.MAX_REST_BYTES / 1024 + " KiB";
         }
         EventFormat.write(
                 run, timeNanos, tenant.bytes(), meter.bytes(), source.bytes(), id.bytes(), value, attributes.bytes());
         return null;
+    }
+
+    /**
+     * Adds {@code data.value} to a finished {@code rest} if the amount does not tell how it was spelled. As a dimension or a
+     * distinct value, "007" is not "7".
+     */
+    void keepSpelling(Encoder rest, int restStart, boolean hasData) {
+        if (spelling.length == 0 || Decimals.isShortest(spelling)) {
+            return;
+        }
+        boolean empty = rest.size() == restStart;
+        rest.truncate(rest.size() - (hasData ? 2 : empty ? 0 : 1));
+        rest.putByte(empty ? '{' : ',').putRaw(hasData ? Bytes.EMPTY : DATA_KEY);
+        rest.putRaw(VALUE_KEY).putRaw(spelling.array, spelling.offset, spelling.length);
+        rest.putByte('"').putByte('}').putByte('}');
     }
 
     private void closeRest() {

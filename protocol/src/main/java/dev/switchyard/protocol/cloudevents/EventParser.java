@@ -27,6 +27,8 @@ final class EventParser {
     /** A sender uses one content type for all its events, so the pattern seldom runs. */
     private final Text lastJsonType = Text.of("application/json");
 
+    private final Text contentType = new Text();
+
     private DataParser.Declared declared = DataParser.Declared.NOTHING;
     private boolean hasWrapped;
     private int present;
@@ -174,6 +176,7 @@ final class EventParser {
                 }
             }
             case DATACONTENTTYPE -> {
+                contentType.set(json.text);
                 declared = isJsonType(json.text) ? DataParser.Declared.JSON : DataParser.Declared.OTHER;
                 return declared == DataParser.Declared.OTHER;
             }
@@ -208,7 +211,10 @@ final class EventParser {
         }
         return has(Attribute.DATA)
                 ? "an event has either 'data' or 'data_base64', not both"
-                : data.readBase64(wrapped.toString(), declared);
+                : data.readBase64(
+                        wrapped.toString(),
+                        declared,
+                        has(Attribute.DATACONTENTTYPE) ? OpaqueData.charsetOf(contentType.toString()) : null);
     }
 
     private boolean has(Attribute attribute) {

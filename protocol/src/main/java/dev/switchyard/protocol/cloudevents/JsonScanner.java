@@ -19,7 +19,7 @@ final class JsonScanner {
     private final byte[] array;
     private final int start;
     private final int end;
-    private final KeyStack keys = new KeyStack();
+    private KeyStack keys = new KeyStack();
     private int at;
     private @Nullable String flaw;
 
@@ -172,6 +172,42 @@ final class JsonScanner {
                 skip(depth + 1);
             }
         }
+    }
+
+    /**
+     * After {@link Broken}: passes over the object at an earlier position by its quotes and brackets alone.
+     *
+     * @return false if those do not pair up
+     */
+    boolean skipBrackets(int from) {
+        at = from;
+        keys = new KeyStack();
+        if (peek() != '{') {
+            return false;
+        }
+        StringBuilder closers = new StringBuilder();
+        do {
+            int next = peek();
+            if (next == '"') {
+                // A quote that is missing turns strings inside out, and words then touch them.
+                boolean apart = !Literals.isPart(array[at - 1]) && array[at - 1] != '"';
+                string();
+                if (!apart || (at < end && Literals.isPart(array[at]))) {
+                    return false;
+                }
+                continue;
+            }
+            if (next == '{' || next == '[') {
+                closers.append(next == '{' ? '}' : ']');
+            } else if (next == closers.charAt(closers.length() - 1)) {
+                closers.setLength(closers.length() - 1);
+            } else if (next < 0 || next == '}' || next == ']') {
+                return false;
+            }
+            at++;
+        } while (!closers.isEmpty());
+        flaw = null;
+        return true;
     }
 
     private void skipObject(int depth) {

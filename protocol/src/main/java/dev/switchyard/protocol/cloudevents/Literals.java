@@ -24,7 +24,7 @@ final class Literals {
     }
 
     /** Takes in what encoders write by mistake, such as {@code NaN}, {@code -Infinity} and {@code None}. */
-    private static boolean isPart(byte b) {
+    static boolean isPart(byte b) {
         return Text.isDigit(b) || ((b | 0x20) >= 'a' && (b | 0x20) <= 'z') || b == '.' || b == '-' || b == '+';
     }
 

@@ -37,11 +37,16 @@ final class Stencil {
     private final Span[] names;
     private final Span time;
     private final @Nullable Span value;
+    private final boolean keepsSpelling;
     private final Piece[] pieces;
     private final Text closing;
 
-    /** @param holes the value of each required attribute, unless it is the form of a rest; and the amount as that of data */
-    Stencil(Map<Attribute, Span> holes, List<Piece> pieces, String closing) {
+    /**
+     * @param holes the value of each required attribute, unless it is the form of a rest; and the amount as that of data
+     * @param keepsSpelling whether the amount is a string that no piece copies
+     */
+    Stencil(Map<Attribute, Span> holes, boolean keepsSpelling, List<Piece> pieces, String closing) {
+        this.keepsSpelling = keepsSpelling;
         Span none = new Span(0, 0, 0, 0);
         id = holes.getOrDefault(Attribute.ID, none);
         names = Stream.of(Attribute.SUBJECT, Attribute.TYPE, Attribute.SOURCE)
@@ -83,11 +88,17 @@ final class Stencil {
 
     private boolean writeValueAndRest(byte[] array, int[] starts, EventDraft draft, Encoder run) {
         draft.head.putValue(run, draft.value);
+        int restStart = run.size();
         for (Piece piece : pieces) {
             run.putWords(piece.before.array, 0, piece.before.length);
             run.putRaw(array, piece.members.from(starts), piece.members.length(starts));
         }
-        return draft.head.end(run.putWords(closing.array, 0, closing.length)) <= EventFormat.MAX_REST_BYTES;
+        run.putWords(closing.array, 0, closing.length);
+        if (keepsSpelling && value != null) {
+            value.point(draft.spelling, array, starts);
+            draft.keepSpelling(run, restStart, closing.length == 2);
+        }
+        return draft.head.end(run) <= EventFormat.MAX_REST_BYTES;
     }
 
     private boolean readTimeAndValue(byte[] array, int[] starts, EventDraft draft) {

@@ -18,6 +18,7 @@ final class StencilCutter {
     private final List<Span> keptAttributes = new ArrayList<>();
     private final List<Span> keptData = new ArrayList<>();
     private int stretchStart;
+    private boolean keepsSpelling;
 
     /** The event's data must not be wrapped in a string. */
     StencilCutter(Bytes event, boolean keepsContentType) {
@@ -43,7 +44,7 @@ final class StencilCutter {
             pieces.add(new Stencil.Piece(Text.of(before), members));
             before = ",";
         }
-        return new Stencil(holes, pieces, !keptData.isEmpty() ? "}}" : pieces.isEmpty() ? "" : "}");
+        return new Stencil(holes, keepsSpelling, pieces, !keptData.isEmpty() ? "}}" : pieces.isEmpty() ? "" : "}");
     }
 
     private void members(boolean ofData) {
@@ -101,6 +102,7 @@ final class StencilCutter {
         if (!DataParser.isValue(json.text)) {
             kept(Hole.KEPT, 3);
         } else if (!skipNull()) {
+            keepsSpelling = !kept && json.peek() == '"';
             holes.put(Attribute.DATA, read());
         }
         return kept;

@@ -8,6 +8,8 @@ import java.util.Arrays;
 
 /** A stretch of UTF-8 that is pointed at other bytes again and again, so that reading an event allocates nothing. */
 final class Text {
+    static final Text EMPTY = of("");
+
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
     private static final int MAX_QUOTED_CHARS = 60;
 

@@ -355,13 +355,16 @@ class CloudEventsFuzzTest {
             require(names.stream().noneMatch(String::isEmpty));
             Instant time = time(event.remove("time").textValue());
             JsonNode value = event.get("data") instanceof ObjectNode data ? data.remove("value") : null;
-            if (event.path("data").isObject() && event.get("data").isEmpty()) {
-                event.remove("data");
-            }
             BigDecimal amount = value == null || value.isNull()
                     ? BigDecimal.ZERO
                     : new BigDecimal(value.asText()).stripTrailingZeros();
             require(amount.scale() <= 38 && (long) amount.precision() - amount.scale() <= 38);
+            if (value != null && value.isTextual() && !value.textValue().equals(amount.toPlainString())) {
+                event.withObjectProperty("data").set("value", value);
+            }
+            if (event.path("data").isObject() && event.get("data").isEmpty()) {
+                event.remove("data");
+            }
             Instant clamped = Instant.ofEpochSecond(0, EventFormat.nanos(time.getEpochSecond(), time.getNano()));
             if (!clamped.equals(time)) {
                 event.put("time", time.toString());

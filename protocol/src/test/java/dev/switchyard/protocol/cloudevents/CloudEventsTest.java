@@ -8,6 +8,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -208,6 +209,98 @@ class CloudEventsTest {
                 .isEqualTo(json(event("100% café", ",\"data\":{\"value\":2,\"k\":1}"))
                         .run()
                         .copy());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "1,5", "1,", "1 \"x\":\"}\"", "[1,,2]", "1,'x':2"})
+    void badPunctuationInsideSoundBracketsCostsOneEvent(String value) {
+        assertRefusedAmongOthers(withValue(value).getBytes(UTF_8), "not valid JSON");
+    }
+
+    @Test
+    void twoEventsThatEachLackAQuoteAreNotTakenForOne() {
+        String torn = "{\"id\":\"a,\"source\":\"s\"}";
+
+        assertThatThrownBy(() -> json("[" + torn + "," + torn + "," + event("z", "") + "]"))
+                .isInstanceOf(MalformedException.class);
+    }
+
+    @Test
+    void aBrokenLineDoesNotAffectALineWithAnArray() {
+        String sound = event("a", "") + "\n[" + event("b", "") + "," + event("c", "") + "]\n" + event("d", "");
+
+        DecodedEvents decoded = CloudEvents.decodeLines(bytes(sound + "\n{\"id\":\"x"), 10);
+
+        assertThat(decoded.problems()).containsOnlyKeys(4);
+        assertThat(decoded.run().copy()).isEqualTo(json(sound).run().copy());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"value\": 500,}",
+                "{\"value\": 500, \"note\": \"ab",
+                "{'value': 500}",
+                "{hours: 5}",
+                "{\"val",
+                "{\"hours\": 5, \"note\": \"a\nb\"}",
+                "{/* bytes */ \"value\": 5}"
+            })
+    void brokenJsonIsRefusedWhateverTypeItDeclares(String data) {
+        assertThat(binary("text/plain", data.getBytes(UTF_8)).problems().get(0)).contains("not valid JSON");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"application/json, ISO-8859-1", "text/plain, UTF-16", "application/json, UTF-16LE"})
+    void dataThatIsSentAsBytesIsReadInItsCharset(String type, Charset charset) {
+        String data = "{\"value\":5,\"city\":\"Zürich\"}";
+
+        EventReader event = only(binary(type + "; charset=\"" + charset + "\"", data.getBytes(charset)));
+
+        assertThat(event.value().toBigDecimal()).isEqualTo("5");
+        assertThat(rest(event)).contains("Zürich");
+        assertThat(binary("text/plain", data.getBytes(charset)).problems()).containsOnlyKeys(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "007, true",
+        "1.50, true",
+        "12e3, true",
+        "+1, true",
+        "-0, true",
+        ".5, true",
+        "5., true",
+        "0, false",
+        "-0.5, false",
+        "100, false"
+    })
+    void anAmountThatIsAStringKeepsItsSpellingUnlessTheNumberTellsIt(String amount, boolean kept) {
+        String member = "\"value\":\"" + amount + "\"";
+        Map.of(
+                        ",\"data\":{" + member + "}", kept ? "{\"data\":{" + member + "}}" : "",
+                        ",\"x\":1,\"data\":{" + member + "}",
+                                kept ? "{\"x\":1,\"data\":{" + member + "}}" : "{\"x\":1}",
+                        ",\"data\":{" + member + ",\"k\":1}", "{\"data\":{\"k\":1" + (kept ? "," + member : "") + "}}")
+                .forEach((more, expected) -> {
+                    // The first is parsed, and those after it fit its stencil.
+                    EventReader events = new EventReader(
+                            json((event("a", more) + "\n").repeat(20)).run());
+                    for (int i = 0; i < 20; i++) {
+                        assertThat(events.next()).isTrue();
+                        assertThat(rest(events)).isEqualTo(expected);
+                    }
+                });
+    }
+
+    private static DecodedEvents binary(String contentType, byte[] data) {
+        return CloudEvents.decodeBinary(
+                Map.of("id", "a", "source", "s", "subject", "t", "type", "m", "time", TIME).entrySet().stream()
+                        .map(header ->
+                                Map.entry(header.getKey(), header.getValue().getBytes(UTF_8)))
+                        .toList(),
+                contentType,
+                Bytes.of(data));
     }
 
     private static void assertRefusedAmongOthers(byte[] bad, String cause) {
