@@ -1,4 +1,6 @@
 package dev.switchyard.routing;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
@@ -18,6 +20,12 @@ final class Chunk {
     final long sequence;
     final long createdMs;
     boolean inDoubt;
+    /** Whether some delivery's events for this log lie in this chunk and in others. */
+    boolean holdsPart;
+    /** Null unless {@link Repeats} has seen it. */
+    Repeats.@Nullable Turn turn;
+
+    Set<Repeats.Turn> awaited = Set.of();
 
     private final List<Piece> pieces = new ArrayList<>();
     private byte[] array;
@@ -89,6 +97,7 @@ final class Chunk {
     Chunk settleKnown(byte[] codes, long loggedAtS) {
         Chunk rest = new Chunk(sequence, createdMs, new byte[0]);
         rest.inDoubt = true;
+        rest.turn = turn;
         EventReader reader = new EventReader(bytes());
         int position = 0;
         for (Piece piece : pieces) {
@@ -115,6 +124,7 @@ final class Chunk {
                 Chunk part = parts.computeIfAbsent(
                         partitioner.log(reader), log -> new Chunk(sequence, createdMs, new byte[0]));
                 part.inDoubt = inDoubt;
+ part.turn = turn;
                 part.take(piece.delivery, slot, reader);
             }
         }
@@ -127,6 +137,9 @@ final class Chunk {
     }
 
     void giveUp(Setback setback) {
+        if (turn != null) {
+ turn.lost = true;
+}
         for (Piece piece : pieces) {
             piece.delivery.explain(setback);
             settle(piece.delivery, piece.slot, piece.count);
@@ -137,6 +150,9 @@ final class Chunk {
         if (inDoubt) {
             delivery.doubt(slot, slots);
         }
+        if (turn != null) {
+ turn.unsettled -= slots;
+}
         delivery.settle(slots);
     }
 }

@@ -42,6 +42,10 @@ final class LogQueue {
     private final Set<Flight> flights = new LinkedHashSet<>();
     private final Queue<Chunk> again = new PriorityQueue<>(Comparator.comparingLong(chunk -> chunk.sequence));
     private final Deque<Resting> resting = new ArrayDeque<>();
+    private final Repeats repeats = new Repeats();
+    /** Chunks that wait for an earlier one's verdicts, in their order. */
+    private final Deque<Chunk> repeating = new ArrayDeque<>();
+
     private @Nullable String leader;
     private long leaderSinceMs;
     private long pauseMs;
@@ -89,6 +93,7 @@ final class LogQueue {
         long overdueMs = nowMs - policy.patienceMs();
         boolean graceOver = nowMs - leaderSinceMs >= HANDOVER_GRACE_MS;
         recall(flight -> flight.chunk.createdMs <= overdueMs || (graceOver && !flight.address.equals(leader)));
+        releaseRepeating();
         giveUpOnWaiting(overdueMs, newestLeader == null ? Setback.NO_LEADER : lastSetback);
         if (newestLeader != null && nowMs >= pausedUntilMs) {
             depart(newestLeader, nowMs, departures);
@@ -149,6 +154,8 @@ final class LogQueue {
         recall(flight -> true);
         resting.forEach(rest -> again.add(rest.chunk));
         resting.clear();
+        again.addAll(repeating);
+        repeating.clear();
         giveUpOnWaiting(Long.MAX_VALUE, setback);
     }
 
@@ -162,10 +169,29 @@ final class LogQueue {
             if (chunk == null) {
                 return;
             }
+            // A gateway's requests have no order among themselves.
+            if (chunk.turn == null && (policy.resendsAll() || chunk.holdsPart)) {
+                repeats.enter(chunk);
+                if (!chunk.awaited.isEmpty()) {
+                    repeating.add(chunk);
+                    continue;
+                }
+            }
             Flight flight = new Flight(this, chunk, address, nowMs);
             flights.add(flight);
             window.sent(flight);
             departures.accept(flight);
+        }
+    }
+
+    private void releaseRepeating() {
+        for (int left = repeating.size(); left > 0; left--) {
+            Chunk chunk = repeating.remove();
+            if (chunk.awaited.stream().anyMatch(turn -> turn.lost)) {
+                giveUp(chunk, lastSetback);
+            } else {
+                (chunk.awaited.stream().allMatch(turn -> turn.unsettled == 0) ? again : repeating).add(chunk);
+            }
         }
     }
 
@@ -192,6 +218,9 @@ final class LogQueue {
         } else {
             chunk.settle(codes, loggedAtS);
         }
+        if (chunk.turn != null && intake.isIdle()) {
+ repeats.clear();
+}
         // An attempt that was given up may still be read by whoever has it.
         if (!chunk.inDoubt) {
             intake.reuse(chunk);

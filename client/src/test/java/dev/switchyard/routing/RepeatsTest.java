@@ -1,0 +1,103 @@
+package dev.switchyard.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** A leader may judge chunks in any order, so an event must not be on its way together with one that should beat it. */
+class RepeatsTest {
+    private static final int FILLERS = 3_000;
+
+    private final List<LogQueue.Flight> flights = new ArrayList<>();
+    private LogQueue queue = new LogQueue(0, RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 30), new AtomicLong());
+
+    @Test
+    void theEndOfARequestWaitsForItsStartIfItRepeatsAnIdentityWithAnotherValue() {
+        Delivery request = offerLarge(1000);
+        assertThat(flights).hasSize(1);
+
+        accept(0);
+        accept(1);
+
+        assertThat(request.done).isDone();
+    }
+
+    @Test
+    void anExactResendWaitsForNothing() {
+        offerLarge(1);
+
+        assertThat(flights).hasSize(2);
+    }
+
+    @Test
+    void ifTheFirstGetsNoVerdictNorDoesTheRepeat() {
+        Delivery request = offerLarge(1000);
+
+        queue.answered(flights.get(0), Verdicts.of(Verdicts.Outcome.OVERLOADED), 0);
+        queue.advance("a:1", 0, flights::add);
+
+        assertThat(flights).hasSize(1);
+        assertThat(request.done).isCompletedWithValueMatching(result -> result.count(Verdict.UNKNOWN) == FILLERS + 2);
+    }
+
+    @Test
+    void aClientKeepsTheOrderOfItsCallsAndOtherEventsGoAhead() {
+        queue = new LogQueue(0, RoutingPolicy.forClient(Duration.ofHours(1)), new AtomicLong());
+        offer(write(new Encoder(), "x", 1), 1);
+        Delivery second = offer(write(new Encoder(), "x", 2), 1);
+        Delivery third = offer(write(new Encoder(), "x", 2), 1);
+        offer(write(new Encoder(), "y", 1), 1);
+        assertThat(flights).hasSize(2);
+
+        accept(0);
+        assertThat(flights).hasSize(3);
+        accept(2);
+
+        assertThat(second.done).isDone();
+        assertThat(third.done).isNotDone();
+        accept(3);
+        assertThat(third.done).isDone();
+    }
+
+    /** In two chunks. */
+    private Delivery offerLarge(int lastValue) {
+        Encoder run = write(new Encoder(), "x", 1);
+        for (int filler = 0; filler < FILLERS; filler++) {
+            write(run, "filler".repeat(12) + filler, 0);
+        }
+        return offer(write(run, "x", lastValue), FILLERS + 2);
+    }
+
+    private Delivery offer(Encoder run, int count) {
+        Delivery delivery = new Delivery(count, Map.of());
+        queue.intake.add(new Split(run.bytes(), delivery, new Partitioner(1, 1, 1), 1), 0, 0);
+        queue.advance("a:1", 0, flights::add);
+        return delivery;
+    }
+
+    private void accept(int flight) {
+        byte[] codes = new byte[flights.get(flight).chunk.count()];
+        Arrays.fill(codes, Verdict.ACCEPTED.code());
+        queue.answered(flights.get(flight), new Verdicts(Verdicts.Outcome.JUDGED, 1, codes), 0);
+        queue.advance("a:1", 0, flights::add);
+    }
+
+    private static Encoder write(Encoder run, String id, int value) {
+        Bytes name = Bytes.utf8("n");
+        EventFormat.write(run, 0, name, name, name, Bytes.utf8(id), new Amount().set(value, 0), Bytes.EMPTY);
+        return run;
+    }
+}
