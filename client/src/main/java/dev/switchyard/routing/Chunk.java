@@ -1,6 +1,4 @@
 package dev.switchyard.routing;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
@@ -10,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Events of one log, gathered from any number of deliveries, that are sent and answered together. */
 final class Chunk {
@@ -124,7 +124,7 @@ final class Chunk {
                 Chunk part = parts.computeIfAbsent(
                         partitioner.log(reader), log -> new Chunk(sequence, createdMs, new byte[0]));
                 part.inDoubt = inDoubt;
- part.turn = turn;
+                part.turn = turn;
                 part.take(piece.delivery, slot, reader);
             }
         }
@@ -138,8 +138,8 @@ final class Chunk {
 
     void giveUp(Setback setback) {
         if (turn != null) {
- turn.lost = true;
-}
+            turn.lost = true;
+        }
         for (Piece piece : pieces) {
             piece.delivery.explain(setback);
             settle(piece.delivery, piece.slot, piece.count);
@@ -151,8 +151,8 @@ final class Chunk {
             delivery.doubt(slot, slots);
         }
         if (turn != null) {
- turn.unsettled -= slots;
-}
+            turn.unsettled -= slots;
+        }
         delivery.settle(slots);
     }
 }

@@ -53,7 +53,7 @@ final class Intake {
             }
             to = Math.max(to, from + 1);
             chunk.add(split, from, to);
- chunk.holdsPart |= bytes > Chunk.MAX_BYTES;
+            chunk.holdsPart |= bytes > Chunk.MAX_BYTES;
             from = to;
         }
     }

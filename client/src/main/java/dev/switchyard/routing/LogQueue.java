@@ -219,8 +219,8 @@ final class LogQueue {
             chunk.settle(codes, loggedAtS);
         }
         if (chunk.turn != null && intake.isIdle()) {
- repeats.clear();
-}
+            repeats.clear();
+        }
         // An attempt that was given up may still be read by whoever has it.
         if (!chunk.inDoubt) {
             intake.reuse(chunk);

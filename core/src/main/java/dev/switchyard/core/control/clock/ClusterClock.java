@@ -22,7 +22,7 @@ public final class ClusterClock {
     /** Clocks this close agree. */
     static final long AGREEMENT_MS = 1000;
     /** A larger step is a jump. A witness can be off by as much as two clocks that agree. */
-    private static final long JUMP_MS = 2 * AGREEMENT_MS;
+    static final long JUMP_MS = 2 * AGREEMENT_MS;
     /** The longest outage that ends by itself when no node can vouch for its length. */
     private static final long UNVOUCHED_MS = 6 * 3_600_000;
     /** Time for an operator to read the command, look at a watch and paste it. */

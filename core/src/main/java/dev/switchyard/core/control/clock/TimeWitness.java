@@ -7,7 +7,16 @@ import org.jspecify.annotations.Nullable;
  * of the wall clocks from an outage, until the machine restarts.
  */
 public final class TimeWitness {
+    /** Elapsed time and a right clock differ by at most one part in this many, which is as much as NTP corrects. */
+    private static final double DRIFT = 2000;
+    /** Witnesses that follow the same news are never this far behind it. */
+    private static final long LEFT_BEHIND_MS = 3 * ClusterClock.JUMP_MS;
+
     private @Nullable Long bootedAtMs;
+    /** How far it may still move forward. Without a limit, clocks could take it anywhere by small steps. */
+    private double slackMs = ClusterClock.AGREEMENT_MS;
+
+    private @Nullable Long heardAtMs;
 
     /** Takes what {@link #bootedAtMs} gave earlier in this boot, if anything. */
     public TimeWitness(@Nullable Long bootedAtMs) {
@@ -16,13 +25,26 @@ public final class TimeWitness {
 
     /** News that is held up looks early. So it sets a witness back only when the node's own clock agrees. */
     public void hear(ClockNews news, long wallMs, long elapsedMs) {
+        slackMs += heardAtMs == null ? 0 : (elapsedMs - heardAtMs) / DRIFT;
+        heardAtMs = elapsedMs;
         Long ownMs = timeMs(elapsedMs);
         if (news.basis() != ClockNews.Basis.GUESS && Math.abs(wallMs - news.timeMs()) <= ClusterClock.AGREEMENT_MS) {
-            bootedAtMs = Math.min(wallMs, news.timeMs()) - elapsedMs;
+            moveTo(Math.min(wallMs, news.timeMs()) - elapsedMs, news.basis());
         } else if (news.basis() == ClockNews.Basis.WITNESSES
                 && (ownMs == null || ownMs < news.timeMs() - ClusterClock.AGREEMENT_MS)) {
-            bootedAtMs = news.timeMs() - elapsedMs;
+            moveTo(news.timeMs() - elapsedMs, news.basis());
         }
+    }
+
+    /** Time that rests on clocks alone is the first that anybody has, or an operator has confirmed it. */
+    private void moveTo(long wantedMs, ClockNews.Basis basis) {
+        if (bootedAtMs == null || basis == ClockNews.Basis.CLOCKS || wantedMs - bootedAtMs > LEFT_BEHIND_MS) {
+            bootedAtMs = wantedMs;
+            return;
+        }
+        long stepMs = Math.min(wantedMs - bootedAtMs, (long) slackMs);
+        slackMs = Math.min(ClusterClock.AGREEMENT_MS, slackMs - stepMs);
+        bootedAtMs += stepMs;
     }
 
     /** Null until it has heard a time that it can rely on. */

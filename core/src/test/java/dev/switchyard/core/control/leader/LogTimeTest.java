@@ -81,6 +81,27 @@ class LogTimeTest {
     }
 
     @Test
+    void manySmallStepsOfAllClocksAreAJumpToo() {
+        for (int step = 1; step <= 100; step++) {
+            setAllClocks(rig, 900L * step);
+            rig.run(2);
+        }
+        assertThat(rig.state.timeS() - rig.realS()).isBetween(0L, 4L);
+        assertThat(rig.status().warnings()).singleElement().asString().contains("jumped forward");
+    }
+
+    @Test
+    void clocksThatDriftFromElapsedTimeAsRealOnesDoAreFollowed() {
+        for (int step = 1; step <= 20; step++) {
+            setAllClocks(rig, 400L * step);
+            rig.nowMs += 1_000_000;
+            rig.run(3);
+        }
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS() + 8);
+        assertThat(rig.status().warnings()).isEmpty();
+    }
+
+    @Test
     void twoWrongClocksOfFiveMoveNothingWhileTwoNodesAreDown() {
         Rig five = new Rig(Rig.members(5, 0), 6);
         five.down.addAll(List.of("n3", "n4"));
