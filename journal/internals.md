@@ -22,7 +22,7 @@ share of the buckets at a time, and each share reads the log again.
 
 ## Exceptions
 
-Work for one request fails only that request. A state machine that throws, or whose stored files prove damaged, stops its
+Work for one request fails only that request. A state machine that throws, as when it meets damage while it applies an entry, stops its
 node, since it could give a wrong answer. Any other task that throws is logged and counted, and its thread goes on.
 
 ## Routing
@@ -165,12 +165,13 @@ the identity files have been checked. Each read checks those files. The archive 
 
 | found | action |
 | --- | --- |
-| A missing log file, or a recent one that is torn, flipped or short | The log is cut there, and the rest comes from the leader. |
+| A missing log file, or a recent one that is torn, flipped or short | The log is cut there, what follows is set aside, and the rest comes from the leader. |
 | A damaged file in the archive | Its entries are copied from a peer, while the replica goes on. An audit that meets it first fails, and can be run again. |
 | A damaged bookmark | The start uses an older one, or the snapshot. |
-| A damaged snapshot | It is dropped, with any log that needs it, and copied from the leader. |
+| A damaged file in the snapshot | The replica runs without its state machine until it has [a peer's snapshot](last-good-copy.md). |
+| A damaged manifest | The snapshot is set aside, with any log that needs it, and copied from the leader. |
 | A missing or damaged identity | The replica is rebuilt empty, under the id that its peers know. |
-| Damage met while loading, or while sending recent entries or a snapshot | The replica reopens behind the gate and is repaired as above. |
+| Damage met while loading, reading or sending | The replica reopens, behind the gate if it is in the log, and is repaired as above. |
 | A log write fails, or a state machine throws | The node exits: with status 70 if the failure is in the replica, and 1 if it is on the state machine's own thread. |
 
 Files are checked once for each start, so later damage in one that is never read shows after the next.
@@ -203,6 +204,8 @@ Each group has a folder under `logs/` in the node's data folder.
 | `bookmarks/INDEX` | Up to 40 bookmarks, spread over the retained log. Audits start from them too. |
 | `snapshots/INDEX/` | `manifest` and `files/`. |
 | `unchecked` | Nothing. It exists until a start has checked the snapshot. |
+| `committed` | An entry that it has known to be committed, which the gate demands of any leader. |
+| `set-aside/` | What damage has made useless, until the replica is current. |
 | `tombstone` | Where the group went, if a replica has left this node. |
 
 ## A replica's limits

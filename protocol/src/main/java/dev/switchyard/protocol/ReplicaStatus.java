@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor the nodes whose reports the rejoin gate still needs; empty once the gate is open
  * @param current whether it is past the gate, has a leader, may vote, and has applied nearly all that is committed
  * @param loading whether it holds the log and votes, but still applies entries or reads its stored files
+ * @param lost whether every member lacks entries that were committed, so that none may lead
+ * @param troubles what keeps failing, each as words that can follow "the replica"
  */
 public record ReplicaStatus(
         GroupId group,
@@ -21,4 +23,21 @@ public record ReplicaStatus(
         List<String> nodes,
         List<String> waitingFor,
         boolean current,
-        boolean loading) {}
+        boolean loading,
+        boolean lost,
+        List<String> troubles) {
+
+    /** Of a replica with no trouble. */
+    public ReplicaStatus(
+            GroupId group,
+            boolean leading,
+            @Nullable String leader,
+            long term,
+            long appliedIndex,
+            List<String> nodes,
+            List<String> waitingFor,
+            boolean current,
+            boolean loading) {
+        this(group, leading, leader, term, appliedIndex, nodes, waitingFor, current, loading, false, List.of());
+    }
+}

@@ -3,6 +3,7 @@ package dev.switchyard.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Json;
 import java.io.File;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -80,10 +82,13 @@ public final class Disk {
 
     /** Null if the file is missing or damaged. */
     public static <T> @Nullable T readRecord(Path file, Class<T> type) throws IOException {
-        if (!Files.exists(file)) {
+        String[] lines;
+        try {
+            lines = new String(Files.readAllBytes(file), UTF_8).split("\n", 2);
+        } catch (IOException e) {
+            DamageException.require(e);
             return null;
         }
-        String[] lines = new String(Files.readAllBytes(file), UTF_8).split("\n", 2);
         for (int format = 1; lines.length == 2 && format < 100; format++) {
             if (lines[0].equals(headingOf(format, lines[1]))) {
                 if (format > FORMAT) {
@@ -106,6 +111,16 @@ public final class Disk {
         CRC32C crc = new CRC32C();
         crc.update((format + json).getBytes(UTF_8));
         return "format " + format + " crc32c " + crc.getValue();
+    }
+
+    /** Unlike {@link Files#exists}, it throws if it cannot tell, as for lack of permission. */
+    public static boolean exists(Path path) throws IOException {
+        try {
+            Files.readAttributes(path, BasicFileAttributes.class);
+            return true;
+        } catch (NoSuchFileException absent) {
+            return false;
+        }
     }
 
     public static List<Path> list(Path folder) throws IOException {

@@ -36,15 +36,15 @@ public interface Replica {
      * Makes a snapshot of the state as of an applied index, which may be long past, and drops the log up to it. The
      * writer fills an empty flat folder before this returns, on the calling thread. Checksums, fsync and the trim
      * itself follow in the background. It is ignored while the replica is loading, and for an index at or
-     * before the current snapshot.
+     * before the current snapshot. A failure is logged, and shows in {@link #status} until a later one succeeds.
      */
     CompletableFuture<Void> trim(long index, SnapshotWriter writer);
 
     /**
-     * Says that the machine has met damage in a file of that name. The replica checks all its files and restores again,
-     * and drops its snapshot if that has such a file.
+     * Says that the machine has met damage in one of its files. The replica checks its snapshot and restores again. If
+     * the snapshot is damaged too, it first takes a peer's, and keeps its log meanwhile.
      */
-    void damaged(String fileName, String why);
+    void damaged(String why);
 
     @FunctionalInterface
     interface SnapshotWriter {

@@ -13,8 +13,8 @@ public interface ReplicatedMachine {
     @FunctionalInterface
     interface Preparation {
         /**
-         * @throws IOException if it meets damage; the replica then checks all its files and restores again. If a
-         *     {@link java.nio.file.FileSystemException} names a file of the snapshot, that is dropped whatever its checksum.
+         * @throws IOException which counts as a call of {@link Replica#damaged} if it shows damage. After any other, it
+         *     is run again.
          */
         void run() throws IOException;
     }
@@ -31,6 +31,12 @@ public interface ReplicatedMachine {
     default boolean checksOnlyOnRead(String fileName) {
         return false;
     }
+
+    /**
+     * Throws unless a file of a snapshot passes the checksums that it carries itself. It is called, on any thread and beside
+     * all other calls, before a file enters a snapshot, when one arrives from a peer, and when a snapshot is checked.
+     */
+    default void check(Path file) throws IOException {}
 
     /**
      * Drops all state and starts again from a snapshot, whose files have passed their checksums, apart from those that it

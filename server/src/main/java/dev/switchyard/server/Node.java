@@ -36,6 +36,7 @@ import dev.switchyard.server.partition.IdentityCounts;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.WarmUp;
 import dev.switchyard.server.runtime.BootFolder;
+import dev.switchyard.server.runtime.Descriptors;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.Loop;
@@ -46,6 +47,7 @@ import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.storage.DiskRowFiles;
 import dev.switchyard.storage.identity.Allowance;
+import dev.switchyard.transport.ConnectionLimit;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.NodeTls;
 import dev.switchyard.transport.Rpc;
@@ -216,7 +218,8 @@ public final class Node implements AutoCloseable {
         keep(new FinalityProbe(ledger, settings, metrics, wall));
         // A refused connection sends a client to another node, and leaves this one its cores for catching up.
         host.caughtUp().completeOnTimeout(null, MOST_CLOSED_S, TimeUnit.SECONDS).join();
-        clientPort.listen(config.bindHost(), port + 1);
+        ConnectionLimit connections = Descriptors.forClients(expectedReplicas(config.charter()));
+        clientPort.listen(config.bindHost(), port + 1, connections);
         DiskRowFiles replyFiles = keep(new DiskRowFiles(config.data().resolve("replies"), null, Loop::nowMs));
         watcher.every(1000, replyFiles::sweep);
         RowReads reads = keep(new RowReads(ledger, replyFiles, budget.account(MemoryBudget.Use.REPLIES)));
@@ -240,7 +243,7 @@ public final class Node implements AutoCloseable {
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
         routes.add(new AdjustedRowsRoute(ledger, config.charter().settings()).route(reads));
         keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes))
-                .listen(config.bindHost(), port);
+                .listen(config.bindHost(), port, connections);
     }
 
     private void lock(Path data) throws IOException {

@@ -3,11 +3,15 @@ package dev.switchyard.storage;
 import dev.switchyard.core.spill.RowFiles;
 import dev.switchyard.core.spill.RowsGoneException;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +63,21 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
     /** Whether a snapshot's file is one of these, which have checksums that every read checks. */
     public static boolean checksOnRead(String fileName) {
         return fileName.startsWith(PREFIX);
+    }
+
+    /** Throws if a snapshot's file is one that was written here, and has changed since. Any thread may call it. */
+    public void check(Path file) throws IOException {
+        for (Entry entry : all()) {
+            if (entry.written.getValue() != 0 && file.endsWith(PREFIX + entry.id) && entry.isAt(file)) {
+                CRC32C found = new CRC32C();
+                try (InputStream in = new CheckedInputStream(Files.newInputStream(file), found)) {
+                    in.transferTo(OutputStream.nullOutputStream());
+                }
+                if (found.getValue() != entry.written.getValue()) {
+                    throw new DamageException(file + " fails its checksum");
+                }
+            }
+        }
     }
 
     @Override
@@ -158,6 +179,9 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
 
     private final class Entry implements Draft, Stored {
         final long id;
+        /** Of what this run has appended. A file's own checksums cannot be found without the state that names it. */
+        final CRC32C written = new CRC32C();
+
         volatile State state = State.DRAFT;
         volatile long usedMs = nowMs.getAsLong();
 
@@ -167,6 +191,14 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
 
         Path path() {
             return folder.resolve(PREFIX + id);
+        }
+
+        boolean isAt(Path link) throws IOException {
+            try {
+                return Files.isSameFile(path(), link);
+            } catch (NoSuchFileException swept) {
+                return false;
+            }
         }
 
         @Override
@@ -179,6 +211,7 @@ public final class DiskRowFiles implements RowFiles, AutoCloseable {
             use();
             try (FileOutputStream out = new FileOutputStream(path().toFile(), true)) {
                 out.write(bytes.array(), bytes.offset(), bytes.length());
+                written.update(bytes.array(), bytes.offset(), bytes.length());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

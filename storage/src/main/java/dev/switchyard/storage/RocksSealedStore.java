@@ -9,6 +9,7 @@ import dev.switchyard.core.spill.Rows;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
@@ -41,6 +42,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -109,7 +112,7 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
             }
             return store;
         } catch (RocksDBException e) {
-            throw new IOException("cannot open the sealed history in " + folder + ": " + e.getMessage(), e);
+            throw failure("cannot open the sealed history in " + folder, e);
         }
     }
 
@@ -157,6 +160,34 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     /** Whether a snapshot's file has checksums of its own, which every read checks. */
     public static boolean checksOnRead(String fileName) {
         return fileName.endsWith(TABLE_SUFFIX);
+    }
+
+    /**
+     * Reads a snapshot's file from end to end, if it is a table, and throws if it is damaged.
+     *
+     * @param folder the store's, in case none has been opened yet
+     */
+    public static void check(Path file, Path folder) throws IOException {
+        if (checksOnRead(file.getFileName().toString())) {
+            if (RocksDB.rocksdbVersion() == null) {
+                loadLibrary(Files.createDirectories(folder));
+            }
+            try (Options plain = new Options();
+                    SstFileReader table = new SstFileReader(plain)) {
+                table.open(file.toString());
+                table.verifyChecksum();
+            } catch (RocksDBException e) {
+                throw failure(file.toString(), e);
+            }
+        }
+    }
+
+    private static IOException failure(String what, Exception cause) {
+        String message = what + ": " + cause.getMessage();
+        boolean corrupt = cause instanceof RocksDBException rocks
+                && rocks.getStatus() != null
+                && rocks.getStatus().getCode() == Status.Code.Corruption;
+        return corrupt ? new DamageException(message) : new IOException(message, cause);
     }
 
     /** Adds files named {@code sealed-*}, which hold every write so far. Only one call may run at a time. */
@@ -361,7 +392,7 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
             }
             return operation.run();
         } catch (RocksDBException | IOException e) {
-            throw new UncheckedIOException(new IOException("sealed history in " + folder + ": " + e.getMessage(), e));
+            throw new UncheckedIOException(failure("sealed history in " + folder, e));
         } finally {
             closing.readLock().unlock();
         }

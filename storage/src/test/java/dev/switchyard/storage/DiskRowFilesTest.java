@@ -8,6 +8,7 @@ import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.RowsGoneException;
 import dev.switchyard.core.spill.RunWriter;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.io.IOException;
@@ -39,6 +40,21 @@ class DiskRowFilesTest {
         files.sweep();
         assertThat(root.resolve("live")).isEmptyDirectory();
         assertThatThrownBy(() -> rowsOf(run)).isInstanceOf(RowsGoneException.class);
+    }
+
+    @Test
+    void aFileThatHasChangedSinceItWasWrittenFailsItsCheck() throws IOException {
+        DiskRowFiles files = open(null);
+        write(files);
+        Path draft = Files.createDirectory(root.resolve("draft"));
+        files.keep().linkTo(draft);
+        Path file = Folders.list(draft, "").get(0);
+        files.check(file);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[0] ^= 1;
+        Files.write(file, bytes);
+
+        assertThatThrownBy(() -> files.check(file)).isInstanceOf(DamageException.class);
     }
 
     @Test

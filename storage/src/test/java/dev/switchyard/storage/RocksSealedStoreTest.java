@@ -12,6 +12,7 @@ import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
@@ -181,6 +182,26 @@ class RocksSealedStoreTest {
         try (RocksSealedStore store = RocksSealedStore.open(root.resolve("live"), null)) {
             assertThat(store.headersAfter(-1, 10)).isEmpty();
         }
+    }
+
+    @Test
+    void aTableWithAFlippedBitFailsItsCheckAsDamage() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (RocksSealedStore store = filled()) {
+            store.snapshotTo(snapshot);
+        }
+        for (Path file : Folders.list(snapshot, "")) {
+            RocksSealedStore.check(file, root);
+        }
+        Path table = Folders.list(snapshot, "").stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[10] ^= 1;
+        Files.write(table, bytes);
+
+        assertThatThrownBy(() -> RocksSealedStore.check(table, root)).isInstanceOf(DamageException.class);
     }
 
     @Test

@@ -2,9 +2,9 @@ package dev.switchyard.core.spill;
 
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +78,7 @@ public final class FileRun implements Run {
         Bytes content = new Bytes(section.array(), section.offset(), section.length() - RunWriter.CHECKSUM_BYTES);
         Bytes stored = new Bytes(section.array(), content.end(), RunWriter.CHECKSUM_BYTES);
         if (new Decoder(stored).getMedium() != RunWriter.checksum(content)) {
-            throw new UncheckedIOException(new IOException("a file of rows fails its checksum"));
+            throw new UncheckedIOException(new DamageException("a file of rows fails its checksum"));
         }
         return content;
     }

@@ -5,6 +5,9 @@ import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica whose disk may be old or empty from undoing what it once promised.
@@ -12,6 +15,8 @@ import java.util.List;
  * <p>Every start is suspect, unless its {@link Promises} clear it. Until all other members have reported, the replica does not vote, stand or take entries.
  * Their reports then form a floor. Any term in which it may have voted is at most the highest that they report, and any
  * committed entry that it held is also in the best of their logs. So it refuses those terms, and any log that is worse.
+ *
+ * <p>If damage has taken a committed entry from all their logs, the floor is that entry, and so nobody is elected.
  */
 public final class Gate {
     private final ReplicaId self;
@@ -20,6 +25,7 @@ public final class Gate {
     private long floorTerm;
     private Position floor = Position.START;
     private boolean caughtUp;
+    private boolean lost;
     private List<String> waitingFor;
 
     public Gate(ReplicaId self, List<ReplicaId> members) {
@@ -31,7 +37,12 @@ public final class Gate {
     /** Takes the answers to one round of questions, all asked since this start, together with the replica's own. */
     public synchronized void weigh(List<Report> reports) {
         List<ReplicaId> members = Report.newest(reports).map(Report::members).orElse(List.of());
-        if (caughtUp || members.isEmpty()) {
+        Position committed = declaredCurrent ? Position.START : highest(reports, Report::committed);
+        if (caughtUp) {
+            return;
+        }
+        if (members.isEmpty()) {
+            lost = reports.size() > 2 && committed.compareTo(highest(reports, Report::last)) > 0;
             return;
         }
         List<Report> heard = reports.stream()
@@ -45,18 +56,31 @@ public final class Gate {
             return;
         }
         if (!open) {
-            floorTerm = reports.stream().mapToLong(Report::term).max().orElse(0);
+            floorTerm = reports.stream()
+                    .mapToLong(Report::term)
+                    .reduce(highest(reports, Report::committed).term(), Math::max);
         }
         // Replaced, not raised: an earlier floor may name an entry that was never committed and has since been lost.
-        floor = heard.stream().map(Report::last).max(Comparator.naturalOrder()).orElse(Position.START);
+        floor = highest(heard, Report::last);
+        lost = committed.compareTo(floor) > 0;
+        floor = lost ? committed : floor;
         open = true;
         waitingFor = List.of();
+    }
+
+    private static Position highest(List<Report> reports, Function<Report, @Nullable Position> part) {
+        return reports.stream()
+                .map(part)
+                .filter(Objects::nonNull)
+                .max(Comparator.naturalOrder())
+                .orElse(Position.START);
     }
 
     /** Once its own log reaches the floor, Raft's rule for votes is at least as strict, and the questions can stop. */
     public synchronized void noteOwnLog(Position last) {
         if (open && last.compareTo(floor) >= 0) {
             caughtUp = true;
+            lost = false;
             floor = Position.START;
         }
     }
@@ -75,7 +99,7 @@ public final class Gate {
         }
     }
 
-    /** Lets a round count although some peers are silent. */
+    /** Lets a round count although some peers are silent, or all have lost entries. */
     public synchronized void declareCurrent() {
         declaredCurrent = true;
     }
@@ -95,6 +119,11 @@ public final class Gate {
 
     public synchronized boolean isCaughtUp() {
         return caughtUp;
+    }
+
+    /** Whether every member has answered, and none has all that was committed. */
+    public synchronized boolean isLost() {
+        return lost;
     }
 
     public synchronized long floorTerm() {

@@ -297,6 +297,9 @@ final class Appender extends LogAppenderBase {
         probing = true;
         Manifest snapshot = engine.snapshots().latest();
         if (!isInLog(next) && snapshot != null) {
+            if (engine.snapshots().damagedFile() != null) {
+                return;
+            }
             var offer = new Peers.SnapshotOffer(engine.replica().group(), followerId, host.node(), snapshot);
             host.peers().call(followerId.node(), Peers.OFFER_SNAPSHOT, Peers.PROMPT, Json.encode(offer));
         } else if (next != first) {

@@ -1,11 +1,6 @@
 package dev.switchyard.raft.host;
 
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
-import dev.switchyard.protocol.Json;
 import dev.switchyard.raft.Disk;
-import dev.switchyard.raft.message.AppendRequest;
-import dev.switchyard.raft.message.Peers;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.store.LogArchive;
 import dev.switchyard.raft.store.LogFile;
@@ -16,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -55,13 +49,12 @@ final class ArchiveKeeper {
             try {
                 LogFile.Intact intact = filed.file().check();
                 bytes += intact.bytes();
-                if (intact.next() <= filed.file().last()) {
+                if (intact.next() <= filed.file().last() && isKept(filed)) {
                     noteDamage(filed);
                 }
-            } catch (IOException unreadable) {
-                if (isKept(filed)) {
-                    noteDamage(filed);
-                }
+            } catch (IOException notNow) {
+                unchecked.addLast(filed);
+                break;
             }
         }
         return bytes;
@@ -86,11 +79,12 @@ final class ArchiveKeeper {
             try (OutputStream output = Files.newOutputStream(draft)) {
                 output.write(SegmentReader.header());
                 for (long next = file.first(); next <= file.last(); ) {
-                    for (LogEntryProto entry : fetch(node, next, file.last())) {
-                        if (entry.getIndex() != next++ || entry.getTerm() != filed.term()) {
+                    for (LogEntryProto entry : new PeerEntries(engine.replica(), node).read(next, file.last())) {
+                        if (entry.getTerm() != filed.term()) {
                             throw new IOException("its entry " + entry.getIndex() + " is not the one asked for");
                         }
                         output.write(SegmentReader.framed(entry));
+                        next++;
                     }
                 }
             }
@@ -106,15 +100,5 @@ final class ArchiveKeeper {
             LOG.debug("Could not copy {} from {}", file.path(), node, e);
             return false;
         }
-    }
-
-    private List<LogEntryProto> fetch(String node, long from, long to) {
-        var request = new Peers.EntriesRead(engine.replica().group(), from, to);
-        Bytes reply = engine.replica()
-                .host()
-                .peers()
-                .call(node, Peers.READ_ENTRIES, Peers.PATIENT, Json.encode(request))
-                .join();
-        return AppendRequest.decodeEntries(new Decoder(reply));
     }
 }

@@ -1,6 +1,8 @@
 package dev.switchyard.raft.host;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.internals.ApplierSignal;
 import dev.switchyard.raft.internals.RatisInternals;
 import dev.switchyard.raft.message.Position;
@@ -8,12 +10,12 @@ import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.message.Wire;
 import dev.switchyard.raft.store.LogArchive;
-import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -70,6 +72,13 @@ final class Engine implements AutoCloseable {
     private final AtomicBoolean condemned = new AtomicBoolean();
     private volatile boolean laggards;
     private volatile @Nullable Members members;
+
+    /** No file of the log has an entry. */
+    static final class TrimmedException extends IOException {
+        TrimmedException(GroupId group, long index) {
+            super("entry " + index + " of " + group + " has been trimmed");
+        }
+    }
 
     /** Kept, because every look at the status asks for them. */
     private record Members(RaftConfiguration of, List<ReplicaId> ids, List<String> nodes, boolean withSelf) {}
@@ -153,7 +162,7 @@ final class Engine implements AutoCloseable {
         return log;
     }
 
-    /** Notes that this run has met damage. True the first time. */
+    /** Notes that this run must end. True the first time. */
     boolean condemn() {
         return condemned.compareAndSet(false, true);
     }
@@ -239,6 +248,7 @@ final class Engine implements AutoCloseable {
     }
 
     Report report() {
+        Position committedBefore = replica.commitMark().committed();
         // Read first: a commit index read later could cover another entry that has replaced this configuration.
         long committed = division.getRaftLog().getLastCommittedIndex();
         Position last = last();
@@ -257,7 +267,8 @@ final class Engine implements AutoCloseable {
                         && !division.getInfo().isLeader()
                         && replica.gate().isOpen(),
                 replica.promises().incarnation(),
-                replica.promises().peers());
+                replica.promises().peers(),
+                committedBefore);
     }
 
     /** Null unless the log has that entry, or the snapshot ends with it. It reads no file. */
@@ -278,7 +289,7 @@ final class Engine implements AutoCloseable {
     Position requirePosition(long index) throws IOException {
         Position position = positionOf(index);
         if (position == null) {
-            throw new IOException("entry " + index + " of " + replica.group() + " has been trimmed");
+            throw new TrimmedException(replica.group(), index);
         }
         return position;
     }
@@ -293,19 +304,30 @@ final class Engine implements AutoCloseable {
         LogEntryProto last = read.isEmpty() ? null : read.get(read.size() - 1);
         // A file may still hold entries that a new leader has replaced.
         if (last == null || requirePosition(last.getIndex()).term() != last.getTerm()) {
-            throw new IOException("entry " + from + " of " + replica.group() + " has been trimmed");
+            throw new TrimmedException(replica.group(), from);
         }
         return read;
     }
 
     private List<LogEntryProto> readUncached(long from, long to, int maxBytes) throws IOException {
+        Position first = requirePosition(from);
         try {
-            return stored.read(requirePosition(from), Math.min(to, log.getFlushIndex()), maxBytes);
-        } catch (LogFile.DamagedException e) {
+            List<LogEntryProto> read = stored.read(first, Math.min(to, log.getFlushIndex()), maxBytes);
+            replica.troubles().end(Troubles.Task.READ);
+            return read;
+        } catch (IOException e) {
+            if (positionOf(from) == null) {
+                throw new TrimmedException(replica.group(), from);
+            }
+            if (!DamageException.isDamage(e)) {
+                replica.troubles().begin(Troubles.Task.READ, e);
+                throw e;
+            }
             LogArchive.Filed filed = stored.archive().find(from);
             if (filed != null) {
                 archiveKeeper.noteDamage(filed);
-            } else {
+            } else if (!(e instanceof NoSuchFileException)) { // The open file is renamed when it is full.
+
                 replica.repair(this, String.valueOf(e.getMessage()));
             }
             throw e;

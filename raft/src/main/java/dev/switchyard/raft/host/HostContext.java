@@ -22,6 +22,7 @@ record HostContext(
         ScheduledExecutorService timer,
         ReplicaHost.Machines machines,
         BulkLimits bulk,
+        Headroom headroom,
         Loaders loaders,
         OwnLink link,
         Runnable leaderChanged) {

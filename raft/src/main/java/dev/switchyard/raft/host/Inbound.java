@@ -15,6 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What leaders and candidates ask of one running replica. Nothing here reaches Ratis without passing the gate. */
 final class Inbound {
+    private static final long FULL_DISK_WAIT_MS = 2_000;
+
     private final Engine engine;
     private final Executor workers;
     private final StrangerVotes strangers;
@@ -52,6 +55,14 @@ final class Inbound {
         if (!gate.admitsLeader(request.term())) {
             return CompletableFuture.completedFuture(new AppendReply(AppendResult.NOT_LEADER, gate.floorTerm(), 0, 0));
         }
+        if (!request.entries().isEmpty() && !hasRoomFor(request)) {
+            // Not at once, or the leader would read and send them again with each heartbeat.
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                        throw new RpcException(Kind.FAILED, "its disk is nearly full");
+                    },
+                    CompletableFuture.delayedExecutor(FULL_DISK_WAIT_MS, TimeUnit.MILLISECONDS, workers));
+        }
         DivisionInfo info = engine.division().getInfo();
         // A vote or a change of term syncs a file, which a network thread must not wait for.
         boolean settled = info.isFollower() && info.getCurrentTerm() == request.term() && info.getLeaderId() != null;
@@ -64,6 +75,20 @@ final class Inbound {
         }
         return CompletableFuture.supplyAsync(() -> lockAndAppend(request), workers)
                 .thenCompose(reply -> reply);
+    }
+
+    private boolean hasRoomFor(AppendRequest request) {
+        long bytes = 0;
+        for (LogEntryProto entry : request.entries()) {
+            bytes += entry.getSerializedSize();
+        }
+        boolean fits = engine.replica().host().headroom().admits(request.group(), bytes);
+        if (fits) {
+            engine.replica().troubles().end(Troubles.Task.WRITE);
+        } else {
+            engine.replica().troubles().begin(Troubles.Task.WRITE, "its disk is nearly full");
+        }
+        return fits;
     }
 
     private CompletableFuture<AppendReply> lockAndAppend(AppendRequest request) {

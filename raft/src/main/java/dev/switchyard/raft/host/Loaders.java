@@ -24,7 +24,7 @@ final class Loaders implements AutoCloseable {
     private volatile boolean busy;
 
     synchronized void add(Loading loading) {
-        if (!loading.isDone()) {
+        if (!loading.isDone() && !loading.awaitsSnapshot()) {
             waiting.add(loading);
             busy = true;
         }

@@ -1,11 +1,13 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.raft.store.ReplicaFolder;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  * replica takes entries and votes meanwhile, so its group has all its copies again long before this is done.
  */
 final class Loading {
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final Engine engine;
     private final ReplicaFolder folder;
     private final MachineDriver driver;
     private final ReplicatedMachine.@Nullable Preparation preparation;
+    private final boolean awaitsSnapshot;
     private volatile boolean prepared;
     private volatile boolean done;
 
@@ -24,9 +29,15 @@ final class Loading {
         this.engine = engine;
         this.folder = folder;
         this.driver = driver;
-        preparation = driver.preparation();
-        prepared = preparation == null;
+        awaitsSnapshot = engine.snapshots().damagedFile() != null;
+        preparation = awaitsSnapshot ? null : driver.preparation();
+        prepared = preparation == null && !awaitsSnapshot;
         done = prepared && !engine.snapshots().isUnchecked();
+    }
+
+    /** Whether this run has no machine, since its snapshot is damaged. It keeps its log, and votes, until it has a peer's. */
+    boolean awaitsSnapshot() {
+        return awaitsSnapshot;
     }
 
     /** Whether the machine can lead. */
@@ -46,31 +57,39 @@ final class Loading {
     /** Blocks. The check comes first, because it reads the files in order and leaves them in the page cache. */
     void run() {
         RatisReplica replica = engine.replica();
-        try {
-            if (!replica.runs(engine)) {
+        while (replica.runs(engine)) {
+            try {
+                load();
+                replica.troubles().end(Troubles.Task.LOAD);
+                return;
+            } catch (IOException | UncheckedIOException e) {
+                if (DamageException.isDamage(e)) {
+                    replica.recheck(engine, String.valueOf(e.getMessage()));
+                    return;
+                }
+                if (replica.runs(engine)) {
+                    replica.troubles().begin(Troubles.Task.LOAD, e);
+                    LockSupport.parkNanos(RETRY_NS);
+                }
+            } catch (RuntimeException | OutOfMemoryError e) {
+                if (replica.runs(engine)) {
+                    replica.host().fail("Cannot load " + replica.group(), e);
+                }
                 return;
             }
-            if (!engine.snapshots().checkRest(driver::checksOnlyOnRead)) {
-                throw new IOException("its snapshot is damaged");
-            }
-            Files.deleteIfExists(folder.uncheckedMark());
-            if (preparation != null) {
-                preparation.run();
-            }
-            prepared = true;
-            done = true;
-            driver.updateLeading();
-        } catch (IOException e) {
-            if (replica.runs(engine)) {
-                if (e instanceof FileSystemException named && named.getFile() != null) {
-                    engine.snapshots().condemn(Path.of(named.getFile()));
-                }
-                replica.repair(engine, String.valueOf(e.getMessage()));
-            }
-        } catch (RuntimeException | OutOfMemoryError e) {
-            if (replica.runs(engine)) {
-                replica.host().fail("Cannot load " + replica.group(), e);
-            }
         }
+    }
+
+    private void load() throws IOException {
+        if (!engine.snapshots().checkRest(driver::checksOnlyOnRead)) {
+            throw new DamageException("its snapshot is damaged");
+        }
+        engine.replica().whileRunning(engine, () -> Files.deleteIfExists(folder.uncheckedMark()));
+        if (preparation != null) {
+            preparation.run();
+        }
+        prepared = true;
+        done = true;
+        driver.updateLeading();
     }
 }

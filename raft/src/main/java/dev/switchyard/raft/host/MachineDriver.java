@@ -21,9 +21,10 @@ final class MachineDriver {
 
     private final RatisReplica replica;
     private final ReentrantLock calls = new ReentrantLock(true);
-    private @Nullable ReplicatedMachine machine;
+    private volatile @Nullable ReplicatedMachine machine;
     private long toldTerm;
     private boolean broken;
+    private boolean idle;
 
     private interface Call {
         void on(ReplicatedMachine machine) throws IOException;
@@ -41,7 +42,20 @@ final class MachineDriver {
         return created().checksOnRead(fileName);
     }
 
-    private ReplicatedMachine created() {
+    void check(Path file) throws IOException {
+        ReplicatedMachine existing = machine;
+        if (existing == null) {
+            throw new IOException(replica.group() + " has closed");
+        }
+        try {
+            existing.check(file);
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Makes the machine, unless it exists. */
+    ReplicatedMachine created() {
         calls.lock();
         try {
             if (machine == null) {
@@ -58,12 +72,18 @@ final class MachineDriver {
         calls.lock();
         try {
             updateLeading();
+            idle = false;
             created().restore(snapshot, index);
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
         } finally {
             calls.unlock();
         }
+    }
+
+    /** In place of {@link #restore}, for a run that only keeps the log. The machine is given no entries. */
+    void idle() {
+        call(target -> idle = true);
     }
 
     ReplicatedMachine.@Nullable Preparation preparation() {
@@ -73,12 +93,20 @@ final class MachineDriver {
     /** Returns the index of the bookmark that the machine chose, or -1. */
     long resume(List<Replica.Entry> bookmarks) {
         AtomicLong chosen = new AtomicLong(-1);
-        call(target -> chosen.set(target.resume(bookmarks)));
+        call(target -> chosen.set(idle ? newestOf(bookmarks) : target.resume(bookmarks)));
         return chosen.get();
     }
 
+    private static long newestOf(List<Replica.Entry> bookmarks) {
+        return bookmarks.stream().mapToLong(Replica.Entry::index).max().orElse(-1);
+    }
+
     void apply(long index, Bytes entry, Bytes hint) {
-        call(target -> target.apply(index, entry, hint));
+        call(target -> {
+            if (!idle) {
+                target.apply(index, entry, hint);
+            }
+        });
     }
 
     /** Blocks for a moment. The transfer begins once the machine has drained, or has had its time to. */

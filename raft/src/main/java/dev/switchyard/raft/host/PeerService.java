@@ -57,8 +57,13 @@ record PeerService(HostContext context, RatisHost host) {
                 }));
         port.register(Peers.OFFER_SNAPSHOT, body -> {
             var offer = Json.decode(body, Peers.SnapshotOffer.class);
-            replica(offer.group(), offer.to()).keeper().offer(offer);
+            replica(offer.group(), offer.to()).fetcher().offer(offer);
             return CompletableFuture.completedFuture(Bytes.EMPTY);
+        });
+        port.register(Peers.SOUND_SNAPSHOT, body -> {
+            GroupId group = Json.decode(body, Peers.Question.class).group();
+            return CompletableFuture.completedFuture(
+                    Json.encode(replica(group).keeper().sound()));
         });
         port.register(
                 Peers.READ_SNAPSHOT,

@@ -71,6 +71,7 @@ public final class RatisHost implements ReplicaHost {
     private volatile Runnable leaderListener = () -> {};
     private final ScheduledExecutorService ticker = new TaskLoop("raft-ticker");
     private final ScheduledExecutorService scrubber = new TaskLoop("raft-scrubber");
+    private final ScheduledExecutorService custodian = new TaskLoop("raft-custodian");
     private final Map<GroupId, RatisReplica> replicas = new ConcurrentHashMap<>();
     private final Map<GroupId, Replica> handles = new ConcurrentHashMap<>();
     private final Map<GroupId, Report> tombstones = new ConcurrentHashMap<>();
@@ -100,6 +101,7 @@ public final class RatisHost implements ReplicaHost {
                 ticker,
                 machines,
                 new BulkLimits(),
+                new Headroom(config.folder().toFile()),
                 new Loaders(),
                 new OwnLink(peers, config.node()),
                 () -> leaderListener.run());
@@ -129,6 +131,8 @@ public final class RatisHost implements ReplicaHost {
         tickedNs = System.nanoTime();
         ticker.execute(this::tick);
         scrubber.scheduleWithFixedDelay(this::scrub, 1, 1, TimeUnit.SECONDS);
+        custodian.scheduleWithFixedDelay(
+                () -> replicas.values().forEach(RatisReplica::lookAfterFiles), 1, 1, TimeUnit.SECONDS);
     }
 
     private void scrub() {
@@ -211,8 +215,10 @@ public final class RatisHost implements ReplicaHost {
             return;
         }
         ReplicaFolder folder = folderOf(group);
-        RatisReplica replica =
-                create(group, identity, () -> new Snapshots(folder.snapshots()).plant(seed, identity.members()));
+        RatisReplica replica = create(
+                group,
+                identity,
+                () -> new Snapshots(folder.snapshots(), folder.setAside(), file -> {}).plant(seed, identity.members()));
         if (seed.newcomer()) {
             replica.gate().openForNewcomer();
         }
@@ -358,6 +364,7 @@ public final class RatisHost implements ReplicaHost {
         }
         ticker.shutdownNow();
         scrubber.shutdown();
+        custodian.shutdown();
         openers.shutdown();
         context.loaders().close();
         CompletableFuture<?>[] closing = replicas.values().stream()

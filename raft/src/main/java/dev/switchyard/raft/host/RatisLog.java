@@ -266,8 +266,14 @@ final class RatisLog extends RaftLogBase {
 
     @Override
     public void persistMetadata(RaftStorageMetadata termAndVote) throws IOException {
-        division.getRaftStorage().getMetadataFile().persist(termAndVote);
-        Disk.sync(folder.path());
+        try {
+            division.getRaftStorage().getMetadataFile().persist(termAndVote);
+            Disk.sync(folder.path());
+        } catch (IOException e) {
+            // Ratis would stay a candidate that never stands again, with a term that its disk lacks.
+            engine.replica().reopen(engine, "its vote cannot be stored: " + e, () -> {});
+            throw e;
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.switchyard.raft.host;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.Wire;
 import dev.switchyard.raft.store.Bookmarks;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -32,6 +35,7 @@ final class RatisMachine extends BaseStateMachine {
     private static final CompletableFuture<Message> APPLIED = CompletableFuture.completedFuture(Message.EMPTY);
 
     private static final int READ_AHEAD_BYTES = 2 << 20;
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final RatisReplica replica;
     private final MachineDriver driver;
@@ -83,13 +87,18 @@ final class RatisMachine extends BaseStateMachine {
 
     /** The next committed entry. Ratis's applier cannot stop short of its commit index, so it is given blanks to stop. */
     LogEntryProto entryToApply(Engine engine, long index) {
-        try {
-            if (!stopping && readAhead.isEmpty()) {
+        while (!stopping && readAhead.isEmpty()) {
+            try {
                 readAhead.addAll(engine.entries(index, engine.log().getLastCommittedIndex(), READ_AHEAD_BYTES));
+            } catch (IOException e) {
+                // The log holds what is committed, so a file that lacks it is damaged.
+                if (DamageException.isDamage(e) || e instanceof Engine.TrimmedException) {
+                    stopApplying();
+                    replica.repair(engine, String.valueOf(e.getMessage()));
+                } else {
+                    LockSupport.parkNanos(RETRY_NS);
+                }
             }
-        } catch (IOException e) {
-            stopApplying();
-            replica.repair(engine, String.valueOf(e.getMessage()));
         }
         return stopping ? LogProtoUtils.toLogEntryProto(0, 0, index) : readAhead.remove();
     }

@@ -2,6 +2,7 @@ package dev.switchyard.raft.host;
 
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
+import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Disk.Step;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.gate.BootRecord;
@@ -9,6 +10,7 @@ import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.gate.Promises;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
+import dev.switchyard.raft.store.CommitMark;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.RpcException;
@@ -43,6 +45,10 @@ final class RatisReplica {
     private final BiConsumer<RatisReplica, Report> onRemoved;
     private final Snapshots snapshots;
     private final Promises promises;
+    private final CommitMark commitMark;
+    private final Troubles troubles;
+    private final Custodian custodian;
+    private final SnapshotFetcher fetcher = new SnapshotFetcher(this);
     private final SnapshotKeeper keeper = new SnapshotKeeper(this);
     private final Replica handle = new ReplicaHandle(this);
     private final MachineDriver driver = new MachineDriver(this);
@@ -65,7 +71,10 @@ final class RatisReplica {
         this.folder = folder;
         this.identity = identity;
         this.onRemoved = onRemoved;
-        snapshots = new Snapshots(folder.snapshots());
+        snapshots = new Snapshots(folder.snapshots(), folder.setAside(), driver::check);
+        commitMark = new CommitMark(folder.commitMark());
+        troubles = new Troubles(folder.group());
+        custodian = new Custodian(this, folder);
         gate = new Gate(identity.id(), identity.members());
         Path memory = host.config().memory();
         promises = new Promises(
@@ -78,11 +87,10 @@ final class RatisReplica {
 
     synchronized void open() {
         restart(() -> {
-            boolean suspect = Files.deleteIfExists(folder.uncheckedMark());
+            driver.created();
+            commitMark.load();
+            boolean suspect = Disk.exists(folder.uncheckedMark());
             snapshots.load(name -> !suspect && driver.checksOnRead(name));
-            if (snapshots.isUnchecked()) {
-                Files.createFile(folder.uncheckedMark());
-            }
         });
     }
 
@@ -109,15 +117,27 @@ final class RatisReplica {
     }
 
     private void restoreMachine() throws IOException {
-        long index = snapshots.last().index();
         try {
-            driver.restore(index < 0 ? null : snapshots.filesOf(index), index);
+            restoreUnlessDamaged();
         } catch (IOException e) {
-            if (!snapshots.isUnchecked()) {
-                throw e;
-            }
+            LOG.warn("Checking the snapshot of {}: {}", group(), e.toString());
             snapshots.load();
-            restoreMachine();
+            restoreUnlessDamaged();
+        }
+    }
+
+    private void restoreUnlessDamaged() throws IOException {
+        boolean damaged = snapshots.damagedFile() != null;
+        if (!damaged && !snapshots.isUnchecked()) {
+            Files.deleteIfExists(folder.uncheckedMark());
+        } else if (!Disk.exists(folder.uncheckedMark())) {
+            Files.createFile(folder.uncheckedMark());
+        }
+        long index = snapshots.last().index();
+        if (damaged) {
+            driver.idle();
+        } else {
+            driver.restore(index < 0 ? null : snapshots.filesOf(index), index);
         }
     }
 
@@ -169,28 +189,55 @@ final class RatisReplica {
         }
     }
 
-    /** Starts afresh behind the gate, which checks all files and drops what is damaged. */
+    /** For damage in the log. It starts afresh behind the gate, which checks all files and sets aside what is damaged. */
     void repair(Engine damaged, String why) {
-        if (damaged.condemn()) {
+        reopen(damaged, why, () -> {
+            forgetPromises(damaged);
+            snapshots.load();
+        });
+    }
+
+    /** Between two runs, if the disk may lose entries. */
+    void forgetPromises(Engine last) {
+        promises.forget();
+        gate = new Gate(id(), last.members());
+    }
+
+    /** For damage in a file of the machine, which costs the replica neither its log nor its promises. */
+    void recheck(Engine damaged, String why) {
+        reopen(damaged, why, () -> {
+            if (snapshots.damagedFile() == null) {
+                snapshots.load();
+            }
+        });
+    }
+
+    /** Ends a run, in the background. Only the first call for each counts. */
+    void reopen(Engine ending, String why, Step whileStopped) {
+        if (ending.condemn()) {
             LOG.warn("Reopening {}: {}", group(), why);
-            host.workers()
-                    .execute(() -> restartIfRunning(damaged, () -> {
-                        promises.forget();
-                        gate = new Gate(id(), damaged.members());
-                        snapshots.load();
-                    }));
+            host.workers().execute(() -> restartIfRunning(ending, whileStopped));
         }
     }
 
     /** One that is just being reopened has nothing to do. */
-    void damaged(String fileName, String why) {
+    void damaged(String why) {
         Engine running = engine;
-        if (running != null) {
-            Path file = snapshots.filesOf(snapshots.last().index()).resolve(fileName);
-            if (Files.exists(file)) {
-                snapshots.condemn(file);
+        if (running != null && !running.loading().awaitsSnapshot()) {
+            recheck(running, why);
+        }
+    }
+
+    /** Blocks. */
+    void lookAfterFiles() {
+        Engine running = engine;
+        try {
+            if (running != null) {
+                custodian.markCommitted(running);
+                custodian.tidy(running);
             }
-            repair(running, why);
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("Could not look after the files of {}; it will be tried again", group(), e);
         }
     }
 
@@ -307,6 +354,22 @@ final class RatisReplica {
 
     Replica handle() {
         return handle;
+    }
+
+    SnapshotFetcher fetcher() {
+        return fetcher;
+    }
+
+    Custodian custodian() {
+        return custodian;
+    }
+
+    CommitMark commitMark() {
+        return commitMark;
+    }
+
+    Troubles troubles() {
+        return troubles;
     }
 
     SnapshotKeeper keeper() {

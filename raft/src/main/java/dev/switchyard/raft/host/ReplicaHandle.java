@@ -80,8 +80,8 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
-    public void damaged(String fileName, String why) {
-        replica.damaged(fileName, why);
+    public void damaged(String why) {
+        replica.damaged(why);
     }
 
     @Override
@@ -133,6 +133,7 @@ final class ReplicaHandle implements Replica {
         if (!replica.gate().isCaughtUp()) {
             LOG.warn("The disk of {} is declared current; if it is not, accepted data may be lost", replica.group());
             replica.gate().declareCurrent();
+            var unused = replica.host().runInBackground(replica.commitMark()::clear);
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,7 @@ final class ReplicaTicker {
             standIfLeaderIsSilent();
         }
         succession.tick();
+        replica.fetcher().tick(engine);
         forgetEntries();
         // Groups take turns, so that what falls due in all of them at one log time is spread out.
         if (Math.floorMod(ticks++ + replica.group().value(), TICKS_BETWEEN_APPLIES) == 0) {
@@ -84,6 +86,9 @@ final class ReplicaTicker {
         holdsLog = inTouch
                 && !recentCommits.isEmpty()
                 && engine.division().getRaftLog().getFlushIndex() >= recentCommits.getFirst();
+        if (inStep && engine.loading().isDone()) {
+            replica.troubles().endCatchingUp();
+        }
         logChanges();
         if (leader && !recentCommits.isEmpty()) {
             long committed = recentCommits.getFirst();
@@ -125,7 +130,16 @@ final class ReplicaTicker {
                 engine.memberNodes(),
                 replica.gate().waitingFor(),
                 inStep && loaded,
-                holdsLog && !(inStep && loaded));
+                holdsLog && !(inStep && loaded),
+                replica.gate().isLost(),
+                troubles());
+    }
+
+    private List<String> troubles() {
+        String damaged = engine.snapshots().damagedFile();
+        Stream<String> snapshot = Stream.ofNullable(damaged)
+                .map(file -> "waits for a peer's snapshot, since " + file + " is damaged in its own");
+        return Stream.concat(snapshot, replica.troubles().all().stream()).toList();
     }
 
     private boolean keepsUp(boolean leader) {

@@ -1,6 +1,7 @@
 package dev.switchyard.raft.host;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.Manifest;
@@ -11,37 +12,43 @@ import dev.switchyard.raft.store.LogArchive;
 import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.raft.store.SnapshotCopy;
 import dev.switchyard.raft.store.Snapshots;
+import dev.switchyard.transport.RpcException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Makes a replica's snapshots and bookmarks, serves its snapshot to peers, and takes its leader's when its log is too short. */
+/** Makes a replica's snapshots and bookmarks, and serves its snapshot to peers. */
 final class SnapshotKeeper {
-    private static final Logger LOG = LoggerFactory.getLogger(SnapshotKeeper.class);
 
     private final RatisReplica replica;
-    private final AtomicBoolean copying = new AtomicBoolean();
-    private volatile String lastCopyFailure = "";
 
     SnapshotKeeper(RatisReplica replica) {
         this.replica = replica;
     }
 
-    CompletableFuture<Void> trim(long index, Replica.SnapshotWriter writer) throws IOException {
+    CompletableFuture<Void> trim(long index, Replica.SnapshotWriter writer) {
         Engine engine = replica.running();
         // Until its files are checked, the log may be needed to rebuild one.
         if (index <= engine.snapshots().last().index() || !engine.loading().isDone()) {
             return CompletableFuture.completedFuture(null);
         }
+        return HostContext.attempt(() -> beginTrim(engine, index, writer)).whenComplete((done, failure) -> {
+            if (replica.runs(engine)) {
+                replica.troubles().note(Troubles.Task.TRIM, failure);
+                if (failure != null && DamageException.isDamage(failure)) {
+                    // The log has not been trimmed, so it can make the file again.
+                    replica.recheck(engine, "a file for its next snapshot is damaged");
+                }
+            }
+        });
+    }
+
+    private CompletableFuture<Void> beginTrim(Engine engine, long index, Replica.SnapshotWriter writer)
+            throws IOException {
         if (index > engine.machine().readableIndex()) {
             throw new IllegalArgumentException("entry " + index + " has not been applied");
         }
@@ -63,6 +70,9 @@ final class SnapshotKeeper {
         try {
             Manifest manifest = snapshots.describe(draft, last, configuration);
             replica.whileRunning(engine, () -> {
+                if (snapshots.damagedFile() != null) {
+                    throw new IOException("it may share a damaged file with the last one");
+                }
                 snapshots.publish(draft, manifest, false);
                 if (!snapshots.isBeingCopied()) {
                     engine.division().getRaftLog().purge(snapshots.last().index());
@@ -111,59 +121,27 @@ final class SnapshotKeeper {
         }
     }
 
-    /** The leader repeats its offer with each heartbeat, so one may be passed over. */
-    void offer(Peers.SnapshotOffer offer) {
-        Engine engine = replica.serving();
-        Semaphore turns = replica.host().bulk().snapshotCopies();
-        if (!lacks(engine, offer.manifest()) || !replica.gate().isOpen() || !turns.tryAcquire()) {
-            return;
+    /** Fails if this replica knows its own to be damaged. */
+    Peers.SoundSnapshot sound() {
+        Snapshots snapshots = replica.serving().snapshots();
+        if (snapshots.damagedFile() != null) {
+            throw new RpcException(RpcException.Kind.FAILED, "its snapshot is damaged too");
         }
-        if (!copying.compareAndSet(false, true)) {
-            turns.release();
-            return;
-        }
-        replica.host().runInBackground(() -> install(engine, offer)).whenComplete((done, failure) -> {
-            String cause = failure == null ? "" : failure.toString();
-            if (failure != null && !cause.equals(lastCopyFailure)) {
-                LOG.warn("Could not copy {} from {}: {}", offer.group(), offer.from(), cause);
-            }
-            lastCopyFailure = cause;
-            copying.set(false);
-            turns.release();
-        });
-    }
-
-    private static boolean lacks(Engine engine, Manifest snapshot) {
-        return engine.division().getRaftLog().getLastCommittedIndex()
-                < snapshot.last().index();
-    }
-
-    private void install(Engine engine, Peers.SnapshotOffer offer) throws IOException {
-        Manifest manifest = offer.manifest();
-        Path draft = new SnapshotCopy(replica.host().peers(), offer, engine.snapshots()).run();
-        if (lacks(engine, manifest)) {
-            // A log that holds the snapshot's last entry may go on to later ones that this replica has acknowledged.
-            replica.restartIfRunning(engine, () -> {
-                boolean replacesLog = !engine.holds(manifest.last());
-                engine.snapshots().publish(draft, manifest, replacesLog);
-                if (replacesLog) {
-                    // What it held past that entry was never committed, so the gate must not take it for lost.
-                    replica.promises().noteLog(manifest.last());
-                }
-            });
-        }
-        Disk.delete(draft);
+        return new Peers.SoundSnapshot(snapshots.latest());
     }
 
     Bytes read(Peers.SnapshotRead request) throws IOException {
         Engine engine = replica.running();
         Snapshots snapshots = engine.snapshots();
-        boolean present = Files.exists(snapshots.filesOf(request.index()).resolve(request.file()));
-        if (present && request.offset() != SnapshotCopy.SUSPECT) {
-            return snapshots.readChunk(request.index(), request.file(), request.offset());
+        if (request.offset() != SnapshotCopy.SUSPECT) {
+            try {
+                return snapshots.readChunk(request.index(), request.file(), request.offset());
+            } catch (IOException e) {
+                DamageException.require(e);
+            }
         }
-        if (!snapshots.isIntact(request.index())) {
-            replica.repair(engine, "its snapshot is damaged");
+        if (!snapshots.isIntact(request.index()) && !engine.loading().awaitsSnapshot()) {
+            replica.recheck(engine, "its snapshot is damaged");
         }
         return Bytes.EMPTY;
     }

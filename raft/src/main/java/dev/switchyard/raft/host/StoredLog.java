@@ -40,7 +40,7 @@ record StoredLog(
         snapshots.dropReplacedLog(folder);
         long snapshotIndex = snapshots.last().index();
         LogFolder recent = new LogFolder(folder.segments());
-        LogArchive archive = new LogArchive(folder.archive(), snapshotIndex);
+        LogArchive archive = new LogArchive(folder.archive(), snapshotIndex, folder.setAside());
         Bookmarks bookmarks = new Bookmarks(folder.bookmarks());
         List<Bookmark> usable = bookmarks.load(snapshotIndex);
         while (true) {
@@ -50,7 +50,7 @@ record StoredLog(
             usable.removeIf(mark -> mark.last().index() > chosen);
             archive.giveBack(chosen, folder.segments());
             long before = Math.max(snapshotIndex, archive.lastIndex());
-            LogIndex index = recent.repair(before);
+            LogIndex index = recent.repair(before, folder.setAside());
             Position last = index.last();
             long next = (last == null ? before : last.index()) + 1;
             // A log that was cut, or is older than the bookmark, must be filled by a leader from further back.

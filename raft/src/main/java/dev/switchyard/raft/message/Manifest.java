@@ -1,6 +1,7 @@
 package dev.switchyard.raft.message;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -33,6 +34,12 @@ public record Manifest(Position last, byte[] configuration, List<Part> files) {
             return size == otherSize && (crc32c == UNREAD || crc32c == otherCrc32c);
         }
 
+        public static Part of(String name, Bytes contents) {
+            CRC32C crc = new CRC32C();
+            crc.update(contents.array(), contents.offset(), contents.length());
+            return new Part(name, contents.length(), crc.getValue());
+        }
+
         public static Part of(Path file) throws IOException {
             CRC32C crc = new CRC32C();
             byte[] buffer = new byte[256 * 1024];
@@ -46,12 +53,18 @@ public record Manifest(Position last, byte[] configuration, List<Part> files) {
             return new Part(file.getFileName().toString(), size, crc.getValue());
         }
 
-        public boolean fitsIn(Path folder) throws IOException {
-            return Files.exists(folder.resolve(name)) && Files.size(folder.resolve(name)) == size;
+        /** Throws a {@link DamageException} if the folder's file is not of this size. */
+        public void checkSizeIn(Path folder) throws IOException {
+            if (Files.size(folder.resolve(name)) != size) {
+                throw new DamageException(name + " has the wrong length");
+            }
         }
 
-        public boolean isIntactIn(Path folder) throws IOException {
-            return fitsIn(folder) && (crc32c == UNREAD || equals(of(folder.resolve(name))));
+        public void checkIn(Path folder) throws IOException {
+            checkSizeIn(folder);
+            if (crc32c != UNREAD && !equals(of(folder.resolve(name)))) {
+                throw new DamageException(name + " fails its checksum");
+            }
         }
     }
 

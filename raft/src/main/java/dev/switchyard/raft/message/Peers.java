@@ -28,6 +28,7 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     public static final int HOLD = 10;
     public static final int TERM = 11;
     public static final int PING = 12;
+    public static final int SOUND_SNAPSHOT = 13;
 
     public static final Duration PROMPT = Duration.ofSeconds(2);
     public static final Duration PATIENT = Duration.ofSeconds(30);
@@ -48,6 +49,9 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     public record Invite(GroupId group, ReplicaId id, Report inviter) {}
 
     public record SnapshotOffer(GroupId group, ReplicaId to, String from, Manifest manifest) {}
+
+    /** @param manifest null if the log needs no snapshot */
+    public record SoundSnapshot(@Nullable Manifest manifest) {}
 
     public record SnapshotRead(GroupId group, long index, String file, long offset) {}
 

@@ -1,6 +1,7 @@
 package dev.switchyard.raft.store;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.raft.Disk;
@@ -46,7 +47,7 @@ public final class Bookmarks {
         for (Path file :
                 Disk.list(folder).stream().sorted(Comparator.reverseOrder()).toList()) {
             bytes += Files.size(file);
-            Bookmark mark = bytes > MAX_LOADED_BYTES ? null : decode(Files.readAllBytes(file));
+            Bookmark mark = bytes > MAX_LOADED_BYTES ? null : read(file);
             if (mark != null && mark.last.index() > snapshotIndex && file.equals(pathOf(mark.last.index()))) {
                 found.add(0, mark);
                 stored.add(mark.last.index());
@@ -78,6 +79,15 @@ public final class Bookmarks {
                 Files.deleteIfExists(pathOf(index));
                 stored.remove(index);
             }
+        }
+    }
+
+    private static @Nullable Bookmark read(Path file) throws IOException {
+        try {
+            return decode(Files.readAllBytes(file));
+        } catch (IOException e) {
+            DamageException.require(e);
+            return null;
         }
     }
 

@@ -26,7 +26,7 @@ public final class LogArchive {
     private final NavigableMap<Long, Filed> byFirst = new ConcurrentSkipListMap<>();
 
     /** Keeps the files that follow on from the snapshot with no gap, and reads none of them. */
-    public LogArchive(Path folder, long snapshotIndex) throws IOException {
+    public LogArchive(Path folder, long snapshotIndex, SetAside aside) throws IOException {
         this.folder = folder;
         Disk.createFolder(folder);
         for (Path path : Disk.list(folder)) {
@@ -43,6 +43,9 @@ public final class LogArchive {
         for (Filed filed : files()) {
             if (filed.file.holds(next)) {
                 next = filed.file.last() + 1;
+            } else if (filed.file.first() > next) {
+                byFirst.remove(filed.file.first());
+                aside.take(filed.file.path());
             } else {
                 drop(filed);
             }

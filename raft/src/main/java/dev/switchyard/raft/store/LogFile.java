@@ -1,5 +1,6 @@
 package dev.switchyard.raft.store;
 
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.Position;
 import java.io.IOException;
@@ -16,12 +17,6 @@ public record LogFile(Path path, long first, long last) {
 
     /** The last index of the file that is being written. */
     static final long OPEN = Long.MAX_VALUE;
-
-    public static final class DamagedException extends IOException {
-        DamagedException(String message) {
-            super(message);
-        }
-    }
 
     public boolean holds(long index) {
         return first <= index && index <= last;
@@ -46,7 +41,7 @@ public record LogFile(Path path, long first, long last) {
                     break;
                 }
                 if (entry == null || entry.getIndex() != index) {
-                    throw new DamagedException(path + " is damaged at or before entry " + index);
+                    throw new DamageException(path + " is damaged at or before entry " + index);
                 }
                 entries.add(entry);
                 bytes += entry.getSerializedSize();
@@ -68,15 +63,18 @@ public record LogFile(Path path, long first, long last) {
 
     /** @param each sees the entries of that part, whose bytes last only for the call */
     Intact check(Consumer<LogEntryProto> each) throws IOException {
+        Intact intact = new Intact(first, 0);
         try (SegmentReader reader = new SegmentReader(path)) {
-            Intact intact = new Intact(first, reader.goodBytes());
+            intact = new Intact(first, reader.goodBytes());
             for (var entry = reader.borrowNext();
                     entry != null && entry.getIndex() == intact.next && intact.next <= last;
                     entry = reader.borrowNext()) {
                 each.accept(entry);
                 intact = new Intact(intact.next + 1, reader.goodBytes());
             }
-            return intact;
+        } catch (IOException e) {
+            DamageException.require(e);
         }
+        return intact;
     }
 }

@@ -1,11 +1,15 @@
 package dev.switchyard.raft.store;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,13 +25,13 @@ public record LogFolder(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
     /**
-     * Cuts the log at its first damage or gap, and drops it if it does not go on from what came before. That can lose
-     * committed entries, so it is safe only behind the gate.
+     * Cuts the log at its first damage or gap, and sets aside what does not go on from what came before. That can
+     * take committed entries out of the log, so it is safe only behind the gate.
      *
      * @param before the last index of the snapshot or the archive
      * @return what is left, all of which has been checked, and is durable and in closed files
      */
-    public LogIndex repair(long before) throws IOException {
+    public LogIndex repair(long before, SetAside aside) throws IOException {
         List<LogFile> segments = segments();
         // A crash during a trim can leave stray files before the part that matters.
         while (segments.size() > 1 && segments.get(0).last() <= before) {
@@ -41,7 +45,11 @@ public record LogFolder(Path path) {
             if (segment.first() != next) {
                 break;
             }
-            next = closeAt(segment, segment.check(index::add));
+            LogFile.Intact kept = segment.check(index::add);
+            if (mayHoldMore(segment, kept)) {
+                keepWhole(segment, kept, aside);
+            }
+            next = closeAt(segment, kept);
             if (segment.last() != LogFile.OPEN && next <= segment.last()) {
                 LOG.warn(
                         "{} is damaged at entry {}; the log from there on will come from a peer", segment.path(), next);
@@ -49,13 +57,38 @@ public record LogFolder(Path path) {
         }
         boolean continues = next > before + 1;
         for (LogFile segment : segments()) {
-            if (!continues || segment.first() >= next) {
-                LOG.info("Dropping {}, which does not continue the log", segment.path());
+            if (segment.last() <= before && !continues) {
                 Files.delete(segment.path());
+            } else if (!continues || segment.first() >= next) {
+                aside.take(segment.path());
             }
         }
         Disk.sync(path);
         return continues ? index : new LogIndex();
+    }
+
+    /** An open file ends in up to a block of padding. */
+    private static boolean mayHoldMore(LogFile segment, LogFile.Intact kept) throws IOException {
+        return segment.last() == LogFile.OPEN
+                ? Files.size(segment.path()) - kept.bytes() > DirectFiles.BLOCK_BYTES
+                : kept.next() <= segment.last();
+    }
+
+    /** Sets the file aside, and leaves a copy of its intact part in its place. */
+    private void keepWhole(LogFile segment, LogFile.Intact kept, SetAside aside) throws IOException {
+        if (segment.last() == LogFile.OPEN && path.toFile().getUsableSpace() < 2L * LogFile.MAX_SEGMENT_BYTES) {
+            return; // A full disk tears the last write, and must not keep the replica from starting.
+        }
+        Path draft = path.resolve("draft");
+        try (FileChannel from = FileChannel.open(segment.path());
+                FileChannel to = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
+            for (long done = 0; done < Math.min(kept.bytes(), from.size()); ) {
+                done += from.transferTo(done, kept.bytes() - done, to);
+            }
+            to.force(true);
+        }
+        aside.link(segment.path());
+        Disk.rename(draft, segment.path());
     }
 
     /** Makes a closed file of the part that is kept, and returns the index after it. */
@@ -63,7 +96,7 @@ public record LogFolder(Path path) {
         if (kept.next() == segment.first()) {
             Files.delete(segment.path());
         } else if (kept.next() - 1 != segment.last()) {
-            try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
+            try (FileChannel file = FileChannel.open(segment.path(), WRITE)) {
                 // Also makes durable what a killed process wrote and did not sync.
                 file.truncate(kept.bytes()).force(true);
             }
@@ -80,7 +113,7 @@ public record LogFolder(Path path) {
             if (segment.last() >= index) {
                 LogFile.Intact kept = new LogFile(segment.path(), segment.first(), index - 1).check();
                 if (kept.next() < index) {
-                    throw new LogFile.DamagedException(segment.path() + " is damaged at entry " + kept.next());
+                    throw new DamageException(segment.path() + " is damaged at entry " + kept.next());
                 }
                 closeAt(segment, kept);
                 Disk.sync(path);

@@ -3,6 +3,7 @@ package dev.switchyard.raft.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.ReplicaId;
@@ -50,7 +51,14 @@ public record ReplicaFolder(Path path, GroupId group) {
     }
 
     private void deleteData() throws IOException {
-        for (Path folder : List.of(storage(), snapshots(), archive(), bookmarks())) {
+        deleteEntries();
+        Files.deleteIfExists(commitMark());
+    }
+
+    /** Leaves a replica that has to be filled again, behind the gate. */
+    public void deleteEntries() throws IOException {
+        for (Path folder : List.of(
+                storage(), snapshots(), archive(), bookmarks(), setAside().folder())) {
             Disk.discard(folder);
         }
     }
@@ -58,6 +66,14 @@ public record ReplicaFolder(Path path, GroupId group) {
     /** Exists while a run has not yet checked its snapshot. Damage may have ended that run, so the next one checks first. */
     public Path uncheckedMark() {
         return path.resolve("unchecked");
+    }
+
+    public SetAside setAside() {
+        return new SetAside(path.resolve("set-aside"));
+    }
+
+    public Path commitMark() {
+        return path.resolve("committed");
     }
 
     public Path archive() {
@@ -84,7 +100,12 @@ public record ReplicaFolder(Path path, GroupId group) {
     /** Sets the two files that Ratis keeps beside the log, neither of which has a checksum. */
     public void prepare(Bookmarks.@Nullable Bookmark start) throws IOException {
         Path termAndVote = segments().resolve("raft-meta");
-        String stored = Files.exists(termAndVote) ? new String(Files.readAllBytes(termAndVote), UTF_8) : "";
+        String stored = "";
+        try {
+            stored = new String(Files.readAllBytes(termAndVote), UTF_8);
+        } catch (IOException e) {
+            DamageException.require(e);
+        }
         if (!stored.matches("(?s)(?=.*(^|\n)term=\\d{1,18}\n)(?=.*(^|\n)votedFor=)(?!.*\\\\u)[\\s\\p{Graph}]*")) {
             // The gate makes a forgotten term or vote harmless.
             long term = start == null ? 0 : start.last().term();

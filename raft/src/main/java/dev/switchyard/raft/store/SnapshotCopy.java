@@ -1,6 +1,7 @@
 package dev.switchyard.raft.store;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.Manifest;
@@ -12,10 +13,16 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 
-/** Pulls a leader's snapshot into a draft, and checks it. It blocks. */
+/** Pulls a peer's snapshot into a draft, and checks it. It blocks. */
 public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots snapshots) {
-    /** Asks the leader to check its own copy, in place of a chunk. */
+    /** Asks the peer to check its own copy, in place of a chunk. */
     public static final long SUSPECT = -1;
+
+    public static final class NoRoomException extends IOException {
+        NoRoomException() {
+            super("this disk has no room for the snapshot");
+        }
+    }
 
     public Path run() throws IOException {
         Path draft = snapshots.newDraft();
@@ -28,7 +35,7 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
             for (Manifest.Part part : offer.manifest().files()) {
                 // A full disk would stop every replica on this node, and others write to it meanwhile.
                 if (missingBytes > draft.toFile().getUsableSpace() - reserveBytes) {
-                    throw new IOException("this disk has no room for the snapshot");
+                    throw new NoRoomException();
                 }
                 copy(part, Snapshots.filesIn(draft));
                 missingBytes -= part.size();
@@ -62,6 +69,13 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
             throw new IOException(part.name() + " from " + offer.from() + fault);
         }
         Disk.sync(file);
+        try {
+            snapshots.check(file);
+        } catch (IOException e) {
+            DamageException.require(e);
+            read(part, SUSPECT).join();
+            throw new IOException(part.name() + " from " + offer.from() + " fails its own checksums", e);
+        }
     }
 
     private CompletableFuture<Bytes> read(Manifest.Part part, long offset) {

@@ -1,6 +1,7 @@
 package dev.switchyard.raft.store;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.raft.message.Manifest;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -38,19 +38,31 @@ public final class Snapshots {
     private static final String REPLACES_LOG = "replaces-log";
 
     private final Path folder;
+    private final SetAside aside;
+    private final OwnChecks ownChecks;
     private volatile @Nullable Manifest latest;
     private volatile @Nullable PutOff putOff;
-    private volatile @Nullable Path condemned;
+    private volatile @Nullable Flaw flaw;
     private volatile long lastReadNs = System.nanoTime() - READER_PATIENCE_NS;
 
     /** The files of one snapshot that {@link #load} did not read. A peer's snapshot is checked as it is copied. */
     private record PutOff(long index, Set<String> names) {}
 
-    public Snapshots(Path folder) {
-        this.folder = folder;
+    /** Damage in a file of one snapshot. */
+    private record Flaw(long index, String file) {}
+
+    /** See {@link dev.switchyard.raft.ReplicatedMachine#check}. */
+    public interface OwnChecks {
+        void check(Path file) throws IOException;
     }
 
-    /** Finds the newest snapshot that passes its checksums, and deletes all else. */
+    public Snapshots(Path folder, SetAside aside, OwnChecks ownChecks) {
+        this.folder = folder;
+        this.aside = aside;
+        this.ownChecks = ownChecks;
+    }
+
+    /** Finds the newest snapshot and checks it. One with a damaged file stays the latest: see {@link #damagedFile}. */
     public void load() throws IOException {
         load(name -> false);
     }
@@ -58,45 +70,40 @@ public final class Snapshots {
     /** The files that are named by the predicate need only be of the right size, until {@link #checkRest}. */
     public synchronized void load(Predicate<String> later) throws IOException {
         Disk.createFolder(folder);
-        latest = null;
-        Path damaged = condemned;
-        condemned = null;
+        Manifest found = null;
+        flaw = null;
         List<Path> candidates = new ArrayList<>(Disk.list(folder));
         Collections.reverse(candidates);
         for (Path candidate : candidates) {
-            if (latest == null && candidate.getFileName().toString().matches("\\d+")) {
-                latest = damaged != null && damaged.startsWith(candidate) ? null : verified(candidate, later);
-                if (latest != null) {
-                    continue;
+            if (!candidate.getFileName().toString().matches("\\d+")) {
+                Disk.discard(candidate);
+            } else if (found == null) {
+                found = Disk.readRecord(candidate.resolve(MANIFEST), Manifest.class);
+                if (found == null) {
+                    LOG.warn("{} is damaged; it will come from a peer", candidate);
+                    aside.take(candidate);
                 }
-                LOG.warn("{} is damaged; it will come from a peer", candidate);
             }
-            Disk.discard(candidate);
         }
-        Manifest found = latest;
+        latest = found;
         Set<String> names = found == null
                 ? Set.of()
                 : found.files().stream().map(Manifest.Part::name).filter(later).collect(Collectors.toSet());
-        putOff = names.isEmpty() ? null : new PutOff(last().index(), names);
+        putOff = isIntact(last().index(), later) && !names.isEmpty() ? new PutOff(last().index(), names) : null;
     }
 
-    private static @Nullable Manifest verified(Path snapshot, Predicate<String> sizeOnly) throws IOException {
-        Manifest manifest = Disk.readRecord(snapshot.resolve(MANIFEST), Manifest.class);
-        if (manifest != null) {
-            for (Manifest.Part part : manifest.files()) {
-                if (!(sizeOnly.test(part.name())
-                        ? part.fitsIn(filesIn(snapshot))
-                        : part.isIntactIn(filesIn(snapshot)))) {
-                    return null;
-                }
-            }
-        }
-        return manifest;
+    /**
+     * A damaged file of the latest snapshot, as far as they have been checked; null if none. Its manifest still
+     * says where the log begins, so the log stays of use until a peer's snapshot can {@link #replace} it.
+     */
+    public @Nullable String damagedFile() {
+        Flaw known = flaw;
+        return known != null && known.index() == last().index() ? known.file() : null;
     }
 
-    /** Has the next {@link #load} drop the snapshot with this file, which was damaged before its checksum was taken. */
-    public void condemn(Path file) {
-        condemned = file;
+    /** Throws unless a file passes the checksums that it carries itself. */
+    void check(Path file) throws IOException {
+        ownChecks.check(file);
     }
 
     public boolean isUnchecked() {
@@ -124,11 +131,32 @@ public final class Snapshots {
     }
 
     private boolean isIntact(long index, Predicate<String> sizeOnly) throws IOException {
-        try {
-            return !Files.exists(pathOf(index)) || verified(pathOf(index), sizeOnly) != null || index < last().index();
-        } catch (NoSuchFileException deleted) {
-            return index < last().index();
+        Manifest manifest = latest;
+        if (manifest == null || manifest.last().index() != index) {
+            return true;
         }
+        for (int i = 0; i < manifest.files().size() && damagedFile() == null; i++) {
+            Manifest.Part part = manifest.files().get(i);
+            try {
+                if (sizeOnly.test(part.name())) {
+                    part.checkSizeIn(filesOf(index));
+                } else {
+                    part.checkIn(filesOf(index));
+                    check(filesOf(index).resolve(part.name()));
+                }
+            } catch (IOException e) {
+                DamageException.require(e);
+                if (index != last().index()) {
+                    return true;
+                }
+                LOG.warn(
+                        "{} is damaged; it will come from a peer: {}",
+                        filesOf(index).resolve(part.name()),
+                        e.toString());
+                flaw = new Flaw(index, part.name());
+            }
+        }
+        return damagedFile() == null;
     }
 
     @Nullable
@@ -183,7 +211,7 @@ public final class Snapshots {
         publish(draft, new Manifest(last, configuration.toByteArray(), parts), false);
     }
 
-    /** Checksums and syncs a draft's files, except those that the latest snapshot links to as well. */
+    /** Checks, sums and syncs a draft's files, except those that the latest snapshot links to as well. */
     public Manifest describe(Path draft, Position last, LogEntryProto configuration) throws IOException {
         Manifest before = latest;
         Map<String, Manifest.Part> known = new HashMap<>();
@@ -198,6 +226,8 @@ public final class Snapshots {
                     || !Files.isSameFile(file, filesOf(before.last().index()).resolve(part.name()))) {
                 Disk.sync(file);
                 part = Manifest.Part.of(file);
+                // After the sum is taken, so that it cannot vouch for damage.
+                check(file);
             }
             parts.add(part);
         }
@@ -214,19 +244,49 @@ public final class Snapshots {
             Disk.delete(draft);
             return;
         }
+        Path damaged = damagedFile() == null ? null : pathOf(last().index());
+        finish(draft, manifest, replacesLog);
+        Disk.rename(draft, pathOf(manifest.last().index()));
+        latest = manifest;
+        if (damaged != null) {
+            aside.take(damaged);
+        }
+    }
+
+    private static void finish(Path draft, Manifest manifest, boolean replacesLog) throws IOException {
         if (replacesLog) {
             Disk.replace(draft.resolve(REPLACES_LOG), Bytes.EMPTY);
         }
         Disk.sync(filesIn(draft));
         Disk.writeRecord(draft.resolve(MANIFEST), manifest);
-        Disk.rename(draft, pathOf(manifest.last().index()));
+    }
+
+    /**
+     * Puts a snapshot that is no newer in the place of the latest, which is set aside. The log must reach back to it.
+     *
+     * @param manifest null if the log reaches back to its start, and so needs none
+     */
+    public synchronized void replace(Path draft, @Nullable Manifest manifest) throws IOException {
+        if (manifest != null) {
+            finish(draft, manifest, false);
+        }
+        for (Path snapshot : Disk.list(folder)) {
+            if (snapshot.compareTo(pathOf(last().index())) <= 0) {
+                aside.take(snapshot);
+            }
+        }
+        if (manifest != null) {
+            Disk.rename(draft, pathOf(manifest.last().index()));
+        }
         latest = manifest;
+        flaw = null;
+        putOff = null;
     }
 
     /** The second half of installing a leader's snapshot, which a crash may have put off. */
     public void dropReplacedLog(ReplicaFolder replica) throws IOException {
         Path snapshot = pathOf(last().index());
-        if (Files.exists(snapshot.resolve(REPLACES_LOG))) {
+        if (Disk.exists(snapshot.resolve(REPLACES_LOG))) {
             new LogFolder(replica.segments()).dropEntries();
             Disk.delete(replica.archive());
             Disk.sync(replica.path());
@@ -243,7 +303,7 @@ public final class Snapshots {
     public synchronized void deleteOlder() throws IOException {
         Path newest = pathOf(last().index());
         for (Path snapshot : Disk.list(folder)) {
-            if (snapshot.compareTo(newest) < 0) {
+            if (snapshot.compareTo(newest) < 0 && damagedFile() == null) {
                 Disk.delete(snapshot);
             }
         }

@@ -123,7 +123,8 @@ final class Voter {
                 false,
                 false,
                 promises.incarnation(),
-                promises.peers());
+                promises.peers(),
+                null);
     }
 
     private void meet(long term) {

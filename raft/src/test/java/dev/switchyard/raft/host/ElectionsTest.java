@@ -55,7 +55,8 @@ class ElectionsTest {
                     busy,
                     true,
                     null,
-                    Map.of());
+                    Map.of(),
+                    null);
         }
     }
 
@@ -137,7 +138,8 @@ class ElectionsTest {
                 false,
                 leaderLost,
                 null,
-                Map.of());
+                Map.of(),
+                null);
     }
 
     @Test

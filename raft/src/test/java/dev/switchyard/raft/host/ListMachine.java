@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps every entry's text, and the calls that it got. */
 final class ListMachine implements ReplicatedMachine {
     private static final String FILE = "entries";
+    private static final int BULK_BYTES = 2_500_000;
 
     final Replica replica;
     private final Hindrances hindrances;
@@ -40,6 +42,10 @@ final class ListMachine implements ReplicatedMachine {
         volatile CompletableFuture<Void> applying = CompletableFuture.completedFuture(null);
         volatile Runnable onRestore = () -> {};
         volatile Set<String> checkedOnRead = Set.of();
+        /** Whether a snapshot's bulk, which is all zeros, is checked as if it had a checksum of its own. */
+        volatile boolean checksBulk;
+
+        volatile byte bulkByte;
     }
 
     ListMachine(Replica replica, Hindrances hindrances) {
@@ -50,6 +56,15 @@ final class ListMachine implements ReplicatedMachine {
     @Override
     public boolean checksOnRead(String fileName) {
         return hindrances.checkedOnRead.contains(fileName);
+    }
+
+    @Override
+    public void check(Path file) throws IOException {
+        if (hindrances.checksBulk
+                && file.endsWith("bulk")
+                && !Arrays.equals(Files.readAllBytes(file), new byte[BULK_BYTES])) {
+            throw new DamageException(file + " fails its own checksum");
+        }
     }
 
     @Override
@@ -154,7 +169,9 @@ final class ListMachine implements ReplicatedMachine {
         List<String> lines = linesThrough(index);
         return replica.trim(index, folder -> {
             Files.write(folder.resolve(FILE), lines);
-            Files.write(folder.resolve("bulk"), new byte[2_500_000]);
+            byte[] bulk = new byte[BULK_BYTES];
+            bulk[0] = hindrances.bulkByte;
+            Files.write(folder.resolve("bulk"), bulk);
             Files.createFile(folder.resolve("empty"));
         });
     }

@@ -4,6 +4,7 @@ import static dev.switchyard.raft.host.Hosts.ABC;
 import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.store.Snapshots;
 import java.io.IOException;
@@ -113,7 +114,7 @@ class LoadingTest {
         hosts.stop(slow);
         hosts.hindrances(slow).preparation = () -> {
             if (runs.incrementAndGet() == 1) {
-                throw new IOException("a file is damaged");
+                throw new DamageException("a file is damaged");
             }
         };
         hosts.start(slow);
@@ -123,6 +124,7 @@ class LoadingTest {
 
     @Test
     void aSnapshotThatPassesItsChecksumsButNotThePreparationIsReplaced() throws IOException {
+        hosts.hindrances(slow).bulkByte = 1;
         hosts.machine(slow).trimKeeping(1).join();
         hosts.stop(slow);
         Path file = Snapshots.filesIn(
@@ -130,11 +132,33 @@ class LoadingTest {
                 .resolve("bulk");
         hosts.hindrances(slow).preparation = () -> {
             if (Files.exists(file)) {
-                throw new FileSystemException(file.toString());
+                hosts.hindrances(slow).checksBulk = true;
+                throw new DamageException(file.toString());
             }
         };
         hosts.start(slow);
+
         hosts.assertAllHeldBy(ABC);
+        assertThat(file).doesNotExist();
+    }
+
+    @Test
+    void aPreparationThatLacksDescriptorsIsRunAgainAndCostsNoSnapshot() throws IOException {
+        hosts.machine(slow).trimKeeping(1).join();
+        hosts.stop(slow);
+        Path file = Snapshots.filesIn(
+                        Disk.list(hosts.replicaFolder(slow).snapshots()).get(0))
+                .resolve("bulk");
+        AtomicInteger runs = new AtomicInteger();
+        hosts.hindrances(slow).preparation = () -> {
+            if (runs.incrementAndGet() == 1) {
+                throw new FileSystemException(file.toString(), null, "Too many open files");
+            }
+        };
+        hosts.start(slow);
+
+        hosts.assertAllHeldBy(ABC);
+        assertThat(file).exists();
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.store.ReplicaFolder;
+import dev.switchyard.raft.store.SetAside;
 import dev.switchyard.raft.store.Snapshots;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,7 +38,7 @@ class ReplicaFolderTest {
 
     @Test
     void aReplicaReopensWhileASnapshotIsStillArriving(@TempDir Path root) throws IOException {
-        Snapshots snapshots = new Snapshots(root);
+        Snapshots snapshots = new Snapshots(root, new SetAside(root.resolve("aside")), file -> {});
         Path draft = Snapshots.filesIn(snapshots.newDraft());
         CompletableFuture<Integer> copied = CompletableFuture.supplyAsync(() -> fill(draft));
         Hosts.await("files are arriving", () -> Files.exists(draft.resolve("ids-2000")));

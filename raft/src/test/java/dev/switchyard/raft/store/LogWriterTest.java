@@ -90,7 +90,7 @@ class LogWriterTest {
                 }
             }
             assertThat(stored()).isEqualTo(model);
-            LogIndex index = new LogFolder(path).repair(-1);
+            LogIndex index = new LogFolder(path).repair(-1, new SetAside(path.resolve("aside")));
             assertThat(index.last()).isEqualTo(new Position(term, model.size() - 1));
             model.forEach(entry -> assertThat(index.positionOf(entry.getIndex()))
                     .isEqualTo(new Position(entry.getTerm(), entry.getIndex())));
@@ -140,7 +140,10 @@ class LogWriterTest {
         Files.write(file, bytes);
         model.subList(1, 3).clear();
 
-        assertThat(new LogFolder(path).repair(-1).last()).isEqualTo(new Position(1, 0));
+        assertThat(new LogFolder(path)
+                        .repair(-1, new SetAside(path.resolve("aside")))
+                        .last())
+                .isEqualTo(new Position(1, 0));
         try (LogWriter writer = writer()) {
             append(writer, 1, 20_000);
         }

@@ -24,7 +24,8 @@ class SnapshotCopyTest {
         var offer = new Peers.SnapshotOffer(GroupId.partition(0), new ReplicaId("b", 0), "a", manifest);
         var noPeers = new Peers(null, node -> null);
 
-        assertThatThrownBy(new SnapshotCopy(noPeers, offer, new Snapshots(folder))::run)
+        assertThatThrownBy(new SnapshotCopy(
+                        noPeers, offer, new Snapshots(folder, new SetAside(folder.resolve("aside")), file -> {}))::run)
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("no room");
         assertThat(Disk.list(folder)).isEmpty();

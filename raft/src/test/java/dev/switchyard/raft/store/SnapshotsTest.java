@@ -20,7 +20,8 @@ class SnapshotsTest {
 
     @BeforeEach
     void publishOne(@TempDir Path root) throws IOException {
-        snapshots = new Snapshots(root);
+        snapshots = new Snapshots(root.resolve("snapshots"), new SetAside(root.resolve("aside")), file -> {});
+        snapshots.load();
         publish(10);
     }
 
@@ -48,13 +49,14 @@ class SnapshotsTest {
     void aFileThatIsNotPutOffIsCheckedAtTheStart() throws IOException {
         damage(10, "state");
         loadPuttingOffTables();
-        assertThat(snapshots.latest()).isNull();
+
+        assertThat(snapshots.damagedFile()).isEqualTo("state");
         assertThat(snapshots.isUnchecked()).isFalse();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"table-1", "table-2"})
-    void damageInAFileThatWasPutOffLeavesTheSnapshotUncheckedUntilItIsDropped(String name) throws IOException {
+    void damageInAFileThatWasPutOffLeavesTheSnapshotUncheckedUntilItIsLoadedAgain(String name) throws IOException {
         damage(10, name);
         loadPuttingOffTables();
         assertThat(snapshots.last().index()).isEqualTo(10);
@@ -62,7 +64,7 @@ class SnapshotsTest {
         assertThat(snapshots.isUnchecked()).isTrue();
 
         snapshots.load();
-        assertThat(snapshots.latest()).isNull();
+        assertThat(snapshots.damagedFile()).isEqualTo(name);
         assertThat(snapshots.isUnchecked()).isFalse();
     }
 

@@ -20,6 +20,7 @@ import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.Readers;
+import dev.switchyard.transport.ConnectionLimit;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,8 +88,8 @@ public final class HttpApi implements AutoCloseable {
     }
 
     /** Returns the port, which is chosen freely if it is given as 0. */
-    public int listen(String host, int portNumber) {
-        return port.listen(host, portNumber);
+    public int listen(String host, int portNumber, ConnectionLimit shared) {
+        return port.listen(host, portNumber, shared);
     }
 
     List<Route> routes() {

@@ -8,6 +8,7 @@ import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.leader.ControlLeader;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.raft.Replica;
@@ -168,7 +169,11 @@ final class ControlLeaderHost {
             try {
                 reply.complete(Methods.pack(count, shelf.get(chunk.sha256(), chunk.index())));
             } catch (IOException e) {
-                reply.completeExceptionally(e);
+                boolean damaged = DamageException.isDamage(e);
+                if (damaged) {
+                    replica.damaged(e.toString());
+                }
+                reply.completeExceptionally(damaged ? notLeader() : e);
             }
         });
     }

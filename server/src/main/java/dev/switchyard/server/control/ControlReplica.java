@@ -16,12 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs {@link ControlState} on a replica's log, and a {@link ControlLeaderHost} while the replica leads. Its monitor guards both. */
 final class ControlReplica implements ReplicatedMachine {
-    private static final Logger LOG = LoggerFactory.getLogger(ControlReplica.class);
+
     private static final String STATE_FILE = "control.state";
     private static final int TRIM_AFTER_ENTRIES = 1024;
     private static final long TRIM_AFTER_BYTES = 16 * 1024 * 1024;
@@ -47,6 +45,11 @@ final class ControlReplica implements ReplicatedMachine {
     @Nullable
     ControlLeaderHost term() {
         return term;
+    }
+
+    @Override
+    public void check(Path file) throws IOException {
+        shelf.check(file);
     }
 
     @Override
@@ -84,10 +87,7 @@ final class ControlReplica implements ReplicatedMachine {
         if (index - trimmedIndex >= TRIM_AFTER_ENTRIES || untrimmedBytes >= TRIM_AFTER_BYTES) {
             trimmedIndex = index;
             untrimmedBytes = 0;
-            replica.trim(index, this::writeSnapshot).exceptionally(failure -> {
-                LOG.warn("Could not trim control's log; it will be tried again: {}", failure.toString());
-                return null;
-            });
+            var unused = replica.trim(index, this::writeSnapshot);
         }
     }
 

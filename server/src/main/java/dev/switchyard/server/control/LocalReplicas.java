@@ -181,7 +181,8 @@ final class LocalReplicas {
         List<GroupId> opened = new ArrayList<>();
         new TreeMap<>(replicas()).forEach((group, replica) -> {
             if ((command.group() == null || group.equals(command.group()))
-                    && !replica.status().waitingFor().isEmpty()) {
+                    && (replica.status().lost()
+                            || !replica.status().waitingFor().isEmpty())) {
                 replica.declareCurrent();
                 opened.add(group);
             }

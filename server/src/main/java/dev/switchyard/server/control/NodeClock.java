@@ -38,8 +38,7 @@ final class NodeClock {
         this.file = file;
         this.wallMs = wallMs;
         this.disk = disk;
-        savedMs = load(file);
-        witness = new TimeWitness(savedMs);
+        witness = new TimeWitness(load(file));
     }
 
     long wallMs() {
@@ -72,7 +71,11 @@ final class NodeClock {
 
     private static @Nullable Long load(Path file) {
         try {
-            Saved saved = Files.exists(file) ? Json.decode(Bytes.of(Files.readAllBytes(file)), Saved.class) : null;
+            Saved saved = Disk.readRecord(file, Saved.class);
+            if (saved == null && Files.exists(file)) {
+                // Earlier releases wrote plain JSON. A damaged record is not that either.
+                saved = Json.decode(Bytes.of(Files.readAllBytes(file)), Saved.class);
+            }
             return saved != null && Boot.ID.equals(saved.boot()) ? saved.bootedAtMs() : null;
         } catch (IOException | MalformedException e) {
             LOG.warn("Cannot read {}, so this node cannot vouch for how long it was down: {}", file, e.toString());
@@ -82,7 +85,7 @@ final class NodeClock {
 
     private void save(Saved saved) {
         try {
-            Disk.replace(file, Json.encode(saved));
+            Disk.writeRecord(file, saved);
         } catch (IOException e) {
             LOG.warn("Cannot save {}: {}", file, e.toString());
         }

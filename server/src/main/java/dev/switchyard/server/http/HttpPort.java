@@ -1,18 +1,20 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.transport.ConnectionLimit;
 import dev.switchyard.transport.Network;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -67,7 +69,6 @@ public final class HttpPort implements AutoCloseable {
         };
         bootstrap = new ServerBootstrap()
                 .group(front.loops())
-                .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
@@ -107,8 +108,12 @@ public final class HttpPort implements AutoCloseable {
         return new HandshakeQueue(task -> loop.schedule(task, 1, TimeUnit.MILLISECONDS), System::nanoTime);
     }
 
-    public int listen(String host, int port) {
-        Channel listener = bootstrap.bind(host, port).syncUninterruptibly().channel();
+    public int listen(String host, int port, ConnectionLimit shared) {
+        Channel listener = bootstrap
+                .channelFactory((ChannelFactory<ServerChannel>) shared::newPort)
+                .bind(host, port)
+                .syncUninterruptibly()
+                .channel();
         channels.add(listener);
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }

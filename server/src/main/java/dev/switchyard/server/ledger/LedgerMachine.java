@@ -10,6 +10,7 @@ import dev.switchyard.core.ledger.ShardReportReply;
 import dev.switchyard.core.ledger.ShardReporter;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
@@ -70,7 +71,7 @@ final class LedgerMachine implements ReplicatedMachine {
     private final Loop loop = new Loop("ledger");
     private final List<Parked> parked = new ArrayList<>();
     private final ReadBarrier barrier = new ReadBarrier(() -> state().reads(), this::checkLeading);
-    private @Nullable Open open;
+    private volatile @Nullable Open open;
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
     private boolean looking;
@@ -92,6 +93,15 @@ final class LedgerMachine implements ReplicatedMachine {
     @Override
     public boolean checksOnRead(String fileName) {
         return RocksSealedStore.checksOnRead(fileName) || DiskRowFiles.checksOnRead(fileName);
+    }
+
+    @Override
+    public void check(Path file) throws IOException {
+        RocksSealedStore.check(file, folder);
+        Open current = open;
+        if (current != null) {
+            current.files.check(file);
+        }
     }
 
     @Override
@@ -273,12 +283,13 @@ final class LedgerMachine implements ReplicatedMachine {
         });
     }
 
-    /** A read changes nothing, so one that fails, fails alone, and counts as answered. Only a damaged disk stops the node. */
-    private static boolean attempt(CompletableFuture<Bytes> reply, BooleanSupplier read) {
+    /** A read changes nothing, so one that fails, fails alone, and counts as answered. */
+    private boolean attempt(CompletableFuture<Bytes> reply, BooleanSupplier read) {
         try {
             return read.getAsBoolean();
-        } catch (UncheckedIOException damage) {
-            throw damage;
+        } catch (UncheckedIOException failure) {
+            reply.completeExceptionally(unread(failure));
+            return true;
         } catch (RuntimeException failure) {
             LOG.warn("A read of the ledger failed", failure);
             reply.completeExceptionally(failure);
@@ -289,12 +300,19 @@ final class LedgerMachine implements ReplicatedMachine {
     private Bytes finishOffThread(Supplier<Bytes> rest) {
         try {
             return rest.get();
-        } catch (UncheckedIOException damage) {
-            loop.execute(() -> {
-                throw damage; // Stops the node, as on the ledger's own thread, so that a sound replica takes over.
-            });
-            throw notLeader();
+        } catch (UncheckedIOException failure) {
+            throw unread(failure);
         }
+    }
+
+    /** After damage the caller asks again, and a sound replica answers while this one is mended. */
+    private RuntimeException unread(UncheckedIOException failure) {
+        if (!DamageException.isDamage(failure)) {
+            LOG.warn("A read of the ledger failed: {}", failure.toString());
+            return failure;
+        }
+        replica.damaged(String.valueOf(failure.getMessage()));
+        return notLeader();
     }
 
     private void poll() {

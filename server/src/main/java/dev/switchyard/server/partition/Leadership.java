@@ -11,7 +11,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.ReplicaLog;
-import dev.switchyard.storage.identity.DamagedFileException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
@@ -27,7 +27,7 @@ final class Leadership implements CommitLine.Subscriber {
     private final Partitions.Shared node;
     private final PartitionLeader leader;
     private final BackfillFeeder backfills;
-    private final Consumer<DamagedFileException> onDamage;
+    private final Consumer<UncheckedIOException> onUnread;
     private final LaneFeeders feeders;
     private final Unanswered unanswered = new Unanswered();
     private @Nullable ScheduledFuture<?> timer;
@@ -35,8 +35,8 @@ final class Leadership implements CommitLine.Subscriber {
     private volatile long heldS;
     private boolean over;
 
-    Leadership(int partition, LocalLog source, Partitions.Shared node, Consumer<DamagedFileException> onDamage) {
-        this.onDamage = onDamage;
+    Leadership(int partition, LocalLog source, Partitions.Shared node, Consumer<UncheckedIOException> onUnread) {
+        this.onUnread = onUnread;
         this.partition = partition;
         this.source = source;
         this.node = node;
@@ -74,8 +74,8 @@ final class Leadership implements CommitLine.Subscriber {
                 node.longMemory().search(run, source.loop(), () -> judge(() -> resume(run), reply));
             }
             poll();
-        } catch (DamagedFileException e) {
-            onDamage.accept(e);
+        } catch (UncheckedIOException e) {
+            onUnread.accept(e);
             reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
     }

@@ -18,6 +18,7 @@ import dev.switchyard.storage.identity.DamagedFileException;
 import dev.switchyard.storage.identity.DiskIdentityStore;
 import dev.switchyard.storage.identity.IdentitySnapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,6 +42,8 @@ final class PartitionMachine implements ReplicatedMachine {
     /** How much log is kept past its retention for a replica that is away: enough to outlast a restart. */
     private static final long AWAITED_LOG_S = 180;
 
+    private static final long UNREAD_RETRY_MS = 500;
+
     private record Open(PartitionState state, DiskIdentityStore identities, Checkpoint snapshot) {}
 
     private final int partition;
@@ -50,6 +53,7 @@ final class PartitionMachine implements ReplicatedMachine {
     private final Partitions.Shared node;
     private final Consumer<PartitionMachine> onClose;
     private @Nullable Open open;
+    private boolean elected;
     private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
     private volatile @Nullable Leadership leadership;
     private volatile IdentityCounts counts = IdentityCounts.NONE;
@@ -80,6 +84,11 @@ final class PartitionMachine implements ReplicatedMachine {
     @Override
     public boolean checksOnlyOnRead(String fileName) {
         return checksOnRead(fileName);
+    }
+
+    @Override
+    public void check(Path file) throws IOException {
+        DiskIdentityStore.check(file, folder);
     }
 
     /** The slow part runs on the log's own thread, since other partitions share the loop. */
@@ -134,6 +143,7 @@ final class PartitionMachine implements ReplicatedMachine {
             current.identities.load(loop);
         } catch (DamagedFileException e) {
             loop.await(() -> damaged(current, e));
+            throw e;
         }
     }
 
@@ -220,24 +230,19 @@ final class PartitionMachine implements ReplicatedMachine {
         Checkpoint point = current.state.takeTrimPoint(
                 awaited ? AWAITED_LOG_S : 2 * node.settings().flushS());
         if (point != null) {
-            soon(node.settings().flushS() * 1000, () -> verifyAndTrim(current, point));
+            soon(node.settings().flushS() * 1000, () -> trim(current, point));
         }
     }
 
-    /** A damaged identity file can be rebuilt only while its part of the log is still there, so they are checked first. */
-    private void verifyAndTrim(Open current, Checkpoint point) {
+    /** The replica checks each new file first, since a damaged one can be rebuilt only while its part of the log is there. */
+    private void trim(Open current, Checkpoint point) {
         if (!current.equals(open)) {
             return;
         }
         IdentitySnapshot files = current.identities.snapshot(point.index());
         node.background().execute(() -> {
             try (files) {
-                files.verify();
                 var unused = replica.trim(point.index(), snapshotOf(point, files));
-            } catch (DamagedFileException e) {
-                loop.execute(() -> damaged(current, e));
-            } catch (IOException e) {
-                LOG.debug("Partition {} cannot trim its log yet", partition, e);
             }
         });
     }
@@ -247,7 +252,18 @@ final class PartitionMachine implements ReplicatedMachine {
         if (current != null && current.equals(open)) {
             resign();
             current.identities.discard(damage);
-            replica.damaged(damage.file().getFileName().toString(), String.valueOf(damage.getMessage()));
+            replica.damaged(String.valueOf(damage.getMessage()));
+        }
+    }
+
+    /** A look-up may have been left half done, so it leads afresh in a moment. */
+    private void unread(Open current, UncheckedIOException failure) {
+        if (failure instanceof DamagedFileException damage) {
+            damaged(current, damage);
+        } else if (leadership != null) {
+            LOG.warn("Partition {} cannot judge events just now: {}", partition, failure.getMessage());
+            resign();
+            loop.after(UNREAD_RETRY_MS, this::leadIfElected);
         }
     }
 
@@ -255,13 +271,18 @@ final class PartitionMachine implements ReplicatedMachine {
     public void leading(boolean leading) {
         loop.execute(() -> {
             resign();
-            Open current = open;
-            if (leading && current != null && current.identities.isLoaded()) {
-                Leadership started = new Leadership(partition, source(current), node, e -> damaged(current, e));
-                leadership = started;
-                started.start();
-            }
+            elected = leading;
+            leadIfElected();
         });
+    }
+
+    private void leadIfElected() {
+        Open current = open;
+        if (elected && leadership == null && current != null && current.identities.isLoaded()) {
+            Leadership started = new Leadership(partition, source(current), node, e -> unread(current, e));
+            leadership = started;
+            started.start();
+        }
     }
 
     @Override

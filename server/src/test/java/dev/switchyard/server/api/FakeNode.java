@@ -25,6 +25,7 @@ import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.WindowRead;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.runtime.MemoryBudget;
+import dev.switchyard.transport.ConnectionLimit;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -73,7 +74,7 @@ final class FakeNode implements AutoCloseable {
                 new NodeMetrics(),
                 MemoryBudget.ofHeap());
         api = new HttpApi(senders, null, services, List.of(), limits);
-        port = api.listen("127.0.0.1", 0);
+        port = api.listen("127.0.0.1", 0, ConnectionLimit.none());
     }
 
     /** Events get these verdicts in turn. */

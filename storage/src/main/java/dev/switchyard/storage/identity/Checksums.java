@@ -1,5 +1,6 @@
 package dev.switchyard.storage.identity;
 
+import dev.switchyard.protocol.DamageException;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -21,7 +22,7 @@ final class Checksums {
 
     static void check(byte[] bytes, int from, int until, int number) throws IOException {
         if (of(bytes, from, until, number) != (int) INT.get(bytes, until - BYTES)) {
-            throw new IOException("a checksum does not match");
+            throw new DamageException("a checksum does not match");
         }
     }
 

@@ -1,16 +1,24 @@
 package dev.switchyard.storage.identity;
 
+import dev.switchyard.protocol.DamageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
-/** A file of identities that cannot be read, or that fails its checksum. */
+/** A file of identities that is damaged or gone. */
 public final class DamagedFileException extends UncheckedIOException {
     private final transient Path file;
 
-    DamagedFileException(Path file, IOException cause) {
+    private DamagedFileException(Path file, IOException cause) {
         super("the identity file " + file + " is unusable: " + cause, cause);
         this.file = file;
+    }
+
+    /** One of these only if the cause shows damage. */
+    static UncheckedIOException of(Path file, IOException cause) {
+        return DamageException.isDamage(cause)
+                ? new DamagedFileException(file, cause)
+                : new UncheckedIOException("cannot read " + file + ": " + cause, cause);
     }
 
     public Path file() {

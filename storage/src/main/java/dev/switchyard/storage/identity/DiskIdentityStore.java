@@ -4,6 +4,7 @@ import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps 96-bit fingerprints in files, and only short tags in memory: a tag that matches is confirmed on disk. The files
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * are then searched on disk by an event's time. Later the oldest files are forgotten.
  */
 public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskIdentityStore.class);
+
     /** A new leader must index the tail before it can judge, so a large generation is cut into segments of this size. */
     private static final int SEGMENT_ENTRIES = 6_000_000;
 
@@ -110,6 +115,8 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
                     folder, Recovered.from(folder, snapshot, snapshotIndex, host.settings.latenessS()), host);
         } catch (DamagedFileException e) {
             throw new IOException("the snapshot " + snapshot + " is damaged: " + e.getMessage(), e);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
     }
 
@@ -119,10 +126,10 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     /**
      * Reads the stored tables, and builds those of single segments, without which nothing can be looked up. All other
-     * calls may go on meanwhile, so this one blocks a thread that is not the store's own. Call it once.
+     * calls may go on meanwhile, so this one blocks a thread that is not the store's own. Call it until it returns.
      *
      * @param own runs a task on the store's thread
-     * @throws DamagedFileException if it meets one
+     * @throws UncheckedIOException if it cannot read a file, which may be a {@link DamagedFileException}
      */
     public void load(Executor own) {
         List<Runnable> slowPart = new ArrayList<>();
@@ -144,7 +151,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         try {
             CompletableFuture.runAsync(task, own).join();
         } catch (CompletionException e) {
-            throw e.getCause() instanceof DamagedFileException damage ? damage : e;
+            throw e.getCause() instanceof UncheckedIOException unread ? unread : e;
         }
     }
 
@@ -244,6 +251,9 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             upkeep.finish();
         } catch (DamagedFileException e) {
             host.damaged.accept(e);
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot index the identities in {} yet: {}", folder, e.getMessage());
+            upkeep.pause();
         }
         if (forgettingDue && !upkeep.isBusy()) {
             forgettingDue = false;
@@ -295,6 +305,29 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     public void discard(DamagedFileException damage) {
         requireOpen();
         boolean unused = folder.resolve(damage.file().getFileName()).toFile().delete();
+    }
+
+    /**
+     * Reads a snapshot's file from end to end, if it is one of a store's, on any thread. If it is damaged, the store's folder
+     * loses its own link to it, as in {@link #discard}.
+     *
+     * @throws DamagedFileException if it is damaged
+     */
+    public static void check(Path file, Path folder) throws IOException {
+        String name = file.getFileName().toString();
+        try {
+            if (name.startsWith(Segment.FILE_PREFIX)) {
+                SegmentFormat.open(file).verify();
+            } else if (name.startsWith(TagFile.FILE_PREFIX)) {
+                TagFile.open(file).verify();
+            }
+        } catch (DamagedFileException e) {
+            Path own = folder.resolve(name);
+            if (Files.exists(own) && Files.isSameFile(own, file)) {
+                Files.delete(own);
+            }
+            throw e;
+        }
     }
 
     /** Whether a snapshot's file has checksums of its own, which every read checks. */

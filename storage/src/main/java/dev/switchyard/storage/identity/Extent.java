@@ -1,5 +1,6 @@
 package dev.switchyard.storage.identity;
 
+import dev.switchyard.protocol.DamageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -43,7 +44,7 @@ record Extent(
             ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
             boolean undated = in.remaining() == UNDATED_BYTES;
             if (!(undated || in.remaining() == BYTES) || in.getInt() != (undated ? UNDATED_FORMAT : FORMAT)) {
-                throw new IOException("it is not in format " + UNDATED_FORMAT + " or " + FORMAT);
+                throw new DamageException("it is not in format " + UNDATED_FORMAT + " or " + FORMAT);
             }
             Checksums.check(in.array(), 0, in.limit(), Checksums.UNNUMBERED);
             long forgotten = in.getLong();
@@ -55,7 +56,7 @@ record Extent(
                     ? WHOLE.forSnapshot(forgotten, segments)
                     : new Extent(forgotten, segments, UNKNOWN_S, forgotten, UNKNOWN_S, UNKNOWN_S);
         } catch (IOException e) {
-            throw new DamagedFileException(file, e);
+            throw DamagedFileException.of(file, e);
         }
     }
 

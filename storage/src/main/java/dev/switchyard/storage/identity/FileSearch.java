@@ -2,6 +2,7 @@ package dev.switchyard.storage.identity;
 
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityLookup;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -18,7 +19,7 @@ final class FileSearch implements IdentityLookup.Search {
     private final long retirements;
     private final LongSupplier nanoTime;
     private long nanos;
-    private @Nullable DamagedFileException failure;
+    private @Nullable UncheckedIOException failure;
 
     /**
      * @param throughSerial that of the newest segment that it covers
@@ -47,7 +48,7 @@ final class FileSearch implements IdentityLookup.Search {
     public void run() {
         try (OpenFiles files = new OpenFiles()) {
             read(files);
-        } catch (DamagedFileException e) {
+        } catch (UncheckedIOException e) {
             failure = e;
         }
     }
@@ -71,7 +72,7 @@ final class FileSearch implements IdentityLookup.Search {
     /**
      * Whether it ran to its end. It may have failed only because a file was retired meanwhile.
      *
-     * @throws DamagedFileException if none was
+     * @throws UncheckedIOException if none was
      */
     boolean isComplete(long retirementsNow) {
         if (failure != null && retirementsNow == retirements) {

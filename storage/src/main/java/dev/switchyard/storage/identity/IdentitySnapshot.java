@@ -23,17 +23,6 @@ public final class IdentitySnapshot implements AutoCloseable {
         writer.hold();
     }
 
-    /**
-     * Reads back the files that nothing has read back yet. Do it before trimming the log: until then, the log can still
-     * rebuild a damaged one.
-     *
-     * @throws DamagedFileException if it meets one
-     */
-    public void verify() throws IOException {
-        writer.flush();
-        segments.forEach(Segment::verify);
-    }
-
     /** Hard-links the files, without syncing them. */
     public void writeTo(Path flatFolder) throws IOException {
         writer.flush();

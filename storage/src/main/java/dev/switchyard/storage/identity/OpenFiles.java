@@ -1,5 +1,6 @@
 package dev.switchyard.storage.identity;
 
+import dev.switchyard.protocol.DamageException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,7 +21,7 @@ final class OpenFiles implements AutoCloseable {
     /** The result starts with the bytes asked for, and holds until the next call. */
     byte[] read(Path file, long position, int length) throws IOException {
         if (position < 0) {
-            throw new IOException("its directory is damaged");
+            throw new DamageException("its directory is damaged");
         }
         if (bytes.length < length) {
             bytes = new byte[length + length / 2];

@@ -1,5 +1,6 @@
 package dev.switchyard.storage.identity;
 
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,7 +51,7 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
         Extent promised = snapshot == null ? Extent.WHOLE : Extent.read(snapshot);
         List<Generation> shared = snapshot == null ? List.of() : generations(snapshot, true);
         if (shared.stream().mapToInt(each -> each.parts.size()).sum() != promised.segments()) {
-            throw new IOException("the snapshot " + snapshot + " has missing or damaged identity files");
+            throw new DamageException("the snapshot " + snapshot + " has missing or damaged identity files");
         }
         Extent extent = newer(promised, cachedExtent(folder), snapshotIndex, latenessS);
         List<Generation> chain = chain(shared, generations(folder, false), extent.forgottenThrough(), snapshotIndex);

@@ -175,7 +175,7 @@ final class Segment implements Haystack {
             Checksums.check(bytes, 0, length, block);
             return format.contains(bytes, 0, entries, high, low);
         } catch (IOException e) {
-            throw new DamagedFileException(file, e);
+            throw DamagedFileException.of(file, e);
         }
     }
 

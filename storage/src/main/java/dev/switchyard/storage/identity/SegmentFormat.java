@@ -1,5 +1,6 @@
 package dev.switchyard.storage.identity;
 
+import dev.switchyard.protocol.DamageException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.invoke.MethodHandles;
@@ -97,7 +98,7 @@ enum SegmentFormat {
     /** The directory has no checksum of its own: damage there makes a block fail this test, or its checksum. */
     int blockBytes(Segment.Header header, int entries) throws IOException {
         if (entries < 0 || entries > header.count()) {
-            throw new IOException("its directory is damaged");
+            throw new DamageException("its directory is damaged");
         }
         return entries * entryBytes + Checksums.BYTES;
     }
@@ -139,11 +140,11 @@ enum SegmentFormat {
             SegmentFormat format = header.format();
             if (input.length() != format.position(header, header.blocks(), header.count())
                     || !file.endsWith(format.fileName(header.key()))) {
-                throw new IOException("its length or name does not match its header");
+                throw new DamageException("its length or name does not match its header");
             }
             return new Segment(file, header);
         } catch (IOException e) {
-            throw new DamagedFileException(file, e);
+            throw DamagedFileException.of(file, e);
         }
     }
 
@@ -172,6 +173,6 @@ enum SegmentFormat {
                 return format;
             }
         }
-        throw new IOException("it has format " + number + "; this release reads up to format " + CURRENT.number);
+        throw new DamageException("it has format " + number + "; this release reads up to format " + CURRENT.number);
     }
 }

@@ -42,7 +42,7 @@ final class SegmentReader implements AutoCloseable {
                 block = visitSome(segment, before, first, block, taker);
             }
         } catch (IOException e) {
-            throw new DamagedFileException(segment.file(), e);
+            throw DamagedFileException.of(segment.file(), e);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.switchyard.storage.identity;
 import static org.agrona.UnsafeAccess.ARRAY_BYTE_BASE_OFFSET;
 import static org.agrona.UnsafeAccess.UNSAFE;
 
+import dev.switchyard.protocol.DamageException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -144,7 +145,7 @@ final class TagFile {
             int buckets = Integer.reverseBytes(input.readInt());
             int stamps = Integer.reverseBytes(input.readInt());
             if (format != FORMAT || buckets < 0 || stamps < 0 || stamps > STAMPS) {
-                throw new IOException("it is not a file of format " + FORMAT);
+                throw new DamageException("it is not a file of format " + FORMAT);
             }
             byte[] header = new byte[headerBytes(buckets, stamps)];
             input.seek(0);
@@ -158,11 +159,21 @@ final class TagFile {
             }
             in.asIntBuffer().get(file.bases);
             if (input.length() != file.bytes()) {
-                throw new IOException("its length does not match its header");
+                throw new DamageException("its length does not match its header");
             }
             return file;
         } catch (IOException e) {
-            throw new DamagedFileException(path, e);
+            throw DamagedFileException.of(path, e);
+        }
+    }
+
+    /** Reads every page, and throws if one is damaged. */
+    void verify() {
+        long bytes = (long) (tablePages() + pages(entries)) * PAGE_BYTES;
+        try (OpenFiles files = new OpenFiles()) {
+            for (long offset = 0; offset < bytes; offset += PAGES_AT_ONCE * PAGE_BYTES) {
+                read(offset, (int) Math.min(PAGES_AT_ONCE * PAGE_BYTES, bytes - offset), files);
+            }
         }
     }
 
@@ -218,7 +229,7 @@ final class TagFile {
             }
             return ByteBuffer.wrap(records, (int) (offset % PAGE_BYTES), length).order(ByteOrder.LITTLE_ENDIAN);
         } catch (IOException e) {
-            throw new DamagedFileException(path, e);
+            throw DamagedFileException.of(path, e);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchyard.storage.identity;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ final class Upkeep {
     private @Nullable Running running;
     private boolean due;
     private boolean failing;
+    private boolean paused;
     private volatile boolean closed;
 
     Upkeep(Volumes volumes, Screens screens, SegmentWriter writer, Executor background, Consumer<List<Path>> retire) {
@@ -53,12 +55,18 @@ final class Upkeep {
     /** Something has changed that may call for a job. */
     void look() {
         due = true;
+        paused = false;
+    }
+
+    /** Starts no job until the next {@link #look}. */
+    void pause() {
+        paused = true;
     }
 
     /**
      * Takes in the result of a job that has ended. One that the disk refused is tried again after the next {@link #look}.
      *
-     * @throws DamagedFileException if the job met one
+     * @throws UncheckedIOException if the job could not read a file, which may be a {@link DamagedFileException}
      */
     void finish() {
         Running job = running;
@@ -81,7 +89,7 @@ final class Upkeep {
     }
 
     void startNext(long served, int logs) {
-        if (running != null) {
+        if (running != null || paused) {
             return;
         }
         Screens.Plan plan = screens.advance(() -> closed);

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -118,7 +120,9 @@ class DiskIdentityStoreTest {
             long index = fill(store, 3, 5000, 10);
             damageSecondFile(root.resolve("cache"));
             try (IdentitySnapshot files = store.snapshot(index)) {
-                assertThatThrownBy(files::verify).hasMessageContaining("checksum");
+                Path draft = Files.createDirectory(root.resolve("draft"));
+                files.writeTo(draft);
+                assertThatThrownBy(() -> checkAll(draft)).hasMessageContaining("checksum");
             }
             assertThatThrownBy(() -> Model.count(store, model.log.get(1).ids(), 0))
                     .hasMessageContaining("checksum")
@@ -126,6 +130,59 @@ class DiskIdentityStoreTest {
         }
         try (DiskIdentityStore store = open(null, -1)) {
             model.replay(-1, store);
+            model.check(store);
+        }
+    }
+
+    private void checkAll(Path snapshot) throws IOException {
+        for (Path file : Folders.list(snapshot, "")) {
+            DiskIdentityStore.check(file, root);
+        }
+    }
+
+    @Test
+    void aFlippedBitAnywhereInASnapshotsSegmentOrTableFailsItsCheck() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (DiskIdentityStore store = open(null, -1);
+                IdentitySnapshot files = store.snapshot(fill(store, 60, 500, 1000))) {
+            files.writeTo(snapshot);
+        }
+        checkAll(snapshot);
+        for (String prefix : List.of(Segment.FILE_PREFIX, TagFile.FILE_PREFIX)) {
+            Path file = Folders.list(snapshot, prefix).get(0);
+            byte[] sound = Files.readAllBytes(file);
+            for (int at : new int[] {5, sound.length / 2, sound.length - 1}) {
+                byte[] flipped = sound.clone();
+                flipped[at] ^= 1;
+                Files.write(file, flipped);
+                assertThatThrownBy(() -> checkAll(snapshot)).isInstanceOf(DamagedFileException.class);
+            }
+            Files.write(file, sound);
+        }
+    }
+
+    /** A link to itself fails to open, as any file does for lack of descriptors or permission, and even for root. */
+    @Test
+    void aFileThatCannotBeOpenedIsNeitherTakenForDamageNorDeleted() throws IOException {
+        Path cache = root.resolve("cache");
+        try (DiskIdentityStore store = open(null, -1)) {
+            fill(store, 3, 5000, 10);
+        }
+        Path file = Folders.list(cache, Segment.FILE_PREFIX).get(1);
+        List<Path> before = Folders.list(cache, "");
+        Path away = root.resolve("away");
+        try (DiskIdentityStore store = open(null, -1)) {
+            Files.move(file, away);
+            Files.createSymbolicLink(file, file);
+            assertThatThrownBy(() -> Model.count(store, model.log.get(1).ids(), 0))
+                    .isInstanceOf(UncheckedIOException.class)
+                    .isNotInstanceOf(DamagedFileException.class);
+        }
+        assertThatThrownBy(() -> open(null, -1).close()).isInstanceOf(IOException.class);
+        assertThat(Folders.list(cache, "")).isEqualTo(before);
+
+        Files.move(away, file, StandardCopyOption.REPLACE_EXISTING);
+        try (DiskIdentityStore store = open(null, -1)) {
             model.check(store);
         }
     }

@@ -78,7 +78,7 @@ class IdentityModelTest {
             try {
                 store.load(Runnable::run);
                 try (IdentitySnapshot files = store.snapshot(model.lastClosed())) {
-                    files.verify();
+                    writeChecked(files, Files.createTempDirectory(root, "draft"));
                 }
                 model.check(store);
                 return store;
@@ -104,9 +104,15 @@ class IdentityModelTest {
             snapshotIndex = points.get(random.nextInt(points.size())).index();
             snapshot = Files.createDirectory(root.resolve("snapshot" + snapshotIndex));
             try (IdentitySnapshot files = store.snapshot(snapshotIndex)) {
-                files.verify();
-                files.writeTo(snapshot);
+                writeChecked(files, snapshot);
             }
+        }
+    }
+
+    private void writeChecked(IdentitySnapshot files, Path folder) throws IOException {
+        files.writeTo(folder);
+        for (Path file : Folders.list(folder, "")) {
+            DiskIdentityStore.check(file, root);
         }
     }
 

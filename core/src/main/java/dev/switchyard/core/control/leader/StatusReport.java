@@ -131,6 +131,8 @@ public record StatusReport(
                     .forEach(idle ->
                             warnings.add(idle.version() + " does not run on " + node.name() + ": " + idle.cause()));
         }
+        warnings.addAll(ReplicaWarnings.of(
+                census.allUp(nowMs).stream().map(NodeReports.Heard::beat).toList()));
         CertificateWarning.of(nodes, Instant.ofEpochMilli(nowMs + clockOffsetMs))
                 .ifPresent(warnings::add);
         List<Status.Group> homeless =

@@ -1,0 +1,36 @@
+# A replica never destroys what may be the last good copy
+
+Each reader used to decide for itself what damage was, and there was one remedy: delete the snapshot and the log, and wait for a
+leader. That is safe for one replica at a time. But a lack of descriptors, a wrong owner, or a bad file that a snapshot has spread meets all three together.
+
+## What damage is
+
+`DamageException.isDamage` alone decides: a failed checksum, a wrong length, a missing file, or the system's error for a bad block.
+Anything else is tried again, or ends the process, and leaves the files alone. Java and RocksDB give the system's error only as text. Under a locale
+that translates it, a bad block is not recognised, and the node exits instead of repairing itself. That is the safe side.
+
+## A damaged snapshot costs only itself
+
+The manifest still says where the log begins. So the replica runs Raft without its state machine: it votes, takes entries, and can be elected
+to hand its log on, as one that is still loading does. Meanwhile it asks each peer for a sound snapshot. Replicas trim at different entries, so if the
+peer's is older, the peer also gives the entries between the two. Only when the copy has passed its checks is the damaged one moved to `set-aside`.
+
+Moving the snapshot and the log aside at once would have been less code. But two replicas that did so together would leave an entry that only they held in two
+folders that nothing reads, and the group stopped. A replica that stayed closed until it was mended would keep its peers at the gate.
+
+Snapshots of different replicas share no file, unless one was copied from the other. So a peer supplies a whole snapshot, not one file. If all three are damaged,
+the group stops, with every file kept.
+
+## Set aside
+
+Log files after a cut or a gap, and a snapshot without a manifest, go to `set-aside` too. It is emptied when the replica is current. There is one
+exception, without which a small disk could never catch up: a replica that is short of room deletes what is set aside, or even its own snapshot and log, once two other members
+report a running machine and a log at least as long.
+
+## The commit mark
+
+Three logs that are all cut pass each other's gate. So each replica notes, once a second, an entry that it knows to be committed, in a file that no repair touches,
+and reports it to its peers' gates. Any leader that Raft could rightly elect has that entry, so the mark never refuses a good one.
+
+Comparing the log with the ledger's cursors was the first idea. But a new leader must take events while the ledger is down, and its first ticks erase the evidence. The mark also covers
+control and the ledger, and entries that no worker has read. It does not cover the last second, or the last half minute before a power cut, since it is not synced.

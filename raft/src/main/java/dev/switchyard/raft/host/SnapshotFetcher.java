@@ -1,0 +1,162 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.message.Manifest;
+import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.store.SnapshotCopy;
+import dev.switchyard.raft.store.Snapshots;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.util.JavaUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a peer's snapshot, one at a time: the leader's when this replica's log is too short, and any sound one when its
+ * own is damaged. Nothing of its own goes before the copy has passed its checks, unless two other copies are sound.
+ */
+final class SnapshotFetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetcher.class);
+    private static final int TICKS_BETWEEN_TRIES = 5;
+
+    private final RatisReplica replica;
+    private final AtomicBoolean copying = new AtomicBoolean();
+    private int ticks;
+
+    SnapshotFetcher(RatisReplica replica) {
+        this.replica = replica;
+    }
+
+    /** The leader repeats its offer with each heartbeat, so one may be passed over. */
+    void offer(Peers.SnapshotOffer offer) {
+        Engine engine = replica.serving();
+        if (lacks(engine, offer.manifest()) && replica.gate().isOpen()) {
+            inTurn(engine, () -> install(engine, offer));
+        }
+    }
+
+    /** Only the ticker calls it. */
+    void tick(Engine engine) {
+        if (engine.snapshots().damagedFile() == null) {
+            return;
+        }
+        if (!engine.loading().awaitsSnapshot()) {
+            replica.recheck(engine, "its snapshot is damaged");
+        } else if (ticks++ % TICKS_BETWEEN_TRIES == 0) {
+            inTurn(engine, () -> mend(engine));
+        }
+    }
+
+    private void inTurn(Engine engine, Disk.Step copy) {
+        Semaphore turns = replica.host().bulk().snapshotCopies();
+        if (!turns.tryAcquire()) {
+            return;
+        }
+        if (!copying.compareAndSet(false, true)) {
+            turns.release();
+            return;
+        }
+        replica.host()
+                .runInBackground(() -> {
+                    try {
+                        copy.run();
+                    } catch (SnapshotCopy.NoRoomException e) {
+                        replica.custodian().makeRoom(engine);
+                        throw e;
+                    }
+                })
+                .whenComplete((done, failure) -> {
+                    replica.troubles().note(Troubles.Task.COPY, failure);
+                    copying.set(false);
+                    turns.release();
+                });
+    }
+
+    private static boolean lacks(Engine engine, Manifest snapshot) {
+        return engine.division().getRaftLog().getLastCommittedIndex()
+                < snapshot.last().index();
+    }
+
+    private void install(Engine engine, Peers.SnapshotOffer offer) throws IOException {
+        Manifest manifest = offer.manifest();
+        Path draft = new SnapshotCopy(replica.host().peers(), offer, engine.snapshots()).run();
+        if (lacks(engine, manifest) || engine.loading().awaitsSnapshot()) {
+            // A log that holds the snapshot's last entry may go on to later ones that this replica has acknowledged.
+            replica.restartIfRunning(engine, () -> {
+                boolean replacesLog = !engine.holds(manifest.last());
+                engine.snapshots().publish(draft, manifest, replacesLog);
+                if (replacesLog) {
+                    // What it held past that entry was never committed, so the gate must not take it for lost.
+                    replica.promises().noteLog(manifest.last());
+                }
+            });
+        }
+        Disk.delete(draft);
+    }
+
+    private void mend(Engine engine) throws IOException {
+        IOException failure = new IOException("no peer has a sound one");
+        for (String node : engine.memberNodes()) {
+            if (!node.equals(replica.host().node()) && replica.runs(engine)) {
+                try {
+                    mendFrom(engine, node);
+                    return;
+                } catch (SnapshotCopy.NoRoomException e) {
+                    throw e;
+                } catch (IOException | CompletionException e) {
+                    LOG.debug("Could not copy {} from {}", replica.group(), node, e);
+                    failure = new IOException(
+                            node + ": " + JavaUtils.unwrapCompletionException(e).getMessage(), e);
+                }
+            }
+        }
+        throw failure;
+    }
+
+    private void mendFrom(Engine engine, String node) throws IOException {
+        Bytes question = Json.encode(new Peers.Question(replica.group()));
+        Bytes reply = replica.host()
+                .peers()
+                .call(node, Peers.SOUND_SNAPSHOT, Peers.PROMPT, question)
+                .join();
+        Manifest manifest = Json.decode(reply, Peers.SoundSnapshot.class).manifest();
+        var offer = manifest == null ? null : new Peers.SnapshotOffer(replica.group(), replica.id(), node, manifest);
+        long index = manifest == null ? -1 : manifest.last().index();
+        Snapshots snapshots = engine.snapshots();
+        if (offer != null && index > snapshots.last().index()) {
+            install(engine, offer);
+        } else {
+            // Replicas trim at different entries, so the peer also gives those between its snapshot and this log.
+            Path entries = snapshots.newDraft();
+            Path draft = entries;
+            try {
+                var between = new PeerEntries(replica, node).copy(index + 1, firstIndex(engine) - 1, entries);
+                if (offer != null) {
+                    draft = new SnapshotCopy(replica.host().peers(), offer, snapshots).run();
+                }
+                Path copied = draft;
+                replica.restartIfRunning(engine, () -> {
+                    engine.stored().archive().add(between);
+                    snapshots.replace(copied, manifest);
+                });
+            } finally {
+                Disk.delete(entries);
+                Disk.delete(draft);
+            }
+        }
+        LOG.info("Took a snapshot of {} from {}, and kept the log", replica.group(), node);
+    }
+
+    private static long firstIndex(Engine engine) {
+        long afterSnapshot = engine.snapshots().last().index() + 1;
+        long recent = engine.log().getStartIndex();
+        return engine.stored().archive().files().stream()
+                .mapToLong(filed -> filed.file().first())
+                .reduce(recent < 0 ? afterSnapshot : Math.min(recent, afterSnapshot), Math::min);
+    }
+}

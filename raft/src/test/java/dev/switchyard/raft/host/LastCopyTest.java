@@ -1,0 +1,268 @@
+package dev.switchyard.raft.host;
+
+import static dev.switchyard.raft.host.Hosts.ABC;
+import static dev.switchyard.raft.host.Hosts.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.message.Manifest;
+import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.store.LogFile;
+import dev.switchyard.raft.store.LogFolder;
+import dev.switchyard.raft.store.Snapshots;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica never destroys what may be the last good copy, and never passes damage on. */
+class LastCopyTest {
+    private Hosts hosts;
+    private String leader;
+    private String second;
+    private String third;
+
+    @BeforeEach
+    void found(@TempDir Path root) throws IOException {
+        hosts = new Hosts(root).found();
+        hosts.append(10, 100);
+        hosts.assertAllHeldBy(ABC);
+        leader = hosts.leader();
+        second = hosts.followers().get(0);
+        third = hosts.followers().get(1);
+    }
+
+    @AfterEach
+    void close() {
+        hosts.close();
+    }
+
+    /** The sound snapshot is newer than the damaged ones, as old, older, or not needed since that log is whole. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 25, -1})
+    void entriesSurviveDamageToTheSnapshotsOfBothReplicasThatHoldThem(int keptBySound) throws IOException {
+        hosts.append(20, 200_000);
+        hosts.assertAllHeldBy(ABC);
+        hosts.machine(leader).trimKeeping(5).join();
+        hosts.machine(second).trimKeeping(5).join();
+        if (keptBySound >= 0) {
+            hosts.machine(third).trimKeeping(keptBySound).join();
+        }
+        hosts.stop(third);
+        hosts.append(3, 100);
+        hosts.stopAll();
+        DamageTest.flip(bulkOf(leader));
+        DamageTest.flip(bulkOf(second));
+        startAll();
+
+        hosts.assertAllHeldBy(ABC);
+        await("nothing is left aside", () -> ABC.stream().noneMatch(name -> Files.exists(asideOf(name))));
+    }
+
+    @Test
+    void whenEverySnapshotIsDamagedAllIsKeptAndOneGoodFileMendsTheGroup() throws IOException {
+        ABC.forEach(name -> hosts.machine(name).trimKeeping(5).join());
+        hosts.stopAll();
+        for (String name : ABC) {
+            DamageTest.flip(bulkOf(name));
+        }
+        startAll();
+        await("one is elected", () -> hosts.status(second).leader() != null);
+        assertThat(hosts.findLeader()).isEmpty();
+        assertThat(hosts.status(second).troubles()).anyMatch(trouble -> trouble.contains("bulk is damaged"));
+
+        hosts.stop(third);
+        DamageTest.flip(bulkOf(third));
+        hosts.start(third);
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest", "files/bulk"})
+    void aSnapshotThatCannotBeOpenedStopsTheNodeAndIsLeftAlone(String name) throws Exception {
+        hosts.machine(second).trimKeeping(5).join();
+        hosts.stop(second);
+        Path bulk = bulkOf(second);
+        try (AutoCloseable barred = bar(bulk.getParent().resolveSibling(name))) {
+            hosts.start(second);
+            await(
+                    "it has failed or gone on",
+                    () -> !hosts.fatal.isEmpty() || hosts.status(second).current());
+            assertThat(hosts.fatal).hasSize(1);
+            hosts.fatal.clear();
+            hosts.stop(second);
+        }
+        hosts.start(second);
+
+        hosts.assertAllHeldBy(ABC);
+        assertThat(bulk).exists();
+    }
+
+    @Test
+    void aLogFileThatCannotBeOpenedIsReadAgainLater() throws Exception {
+        AtomicInteger restores = new AtomicInteger();
+        hosts.hindrances(second).onRestore = restores::incrementAndGet;
+        hosts.hindrances(second).applying = new CompletableFuture<>();
+        hosts.append(40, 200_000);
+        await("it has written several files", () -> logFilesOf(second).size() > 3);
+        try (AutoCloseable barred = bar(logFilesOf(second).get(1))) {
+            hosts.hindrances(second).applying.complete(null);
+            await(
+                    "it has met the file",
+                    () -> restores.get() > 0
+                            || !hosts.fatal.isEmpty()
+                            || !hosts.status(second).troubles().isEmpty());
+        }
+
+        hosts.assertAllHeldBy(ABC);
+        assertThat(restores).hasValue(0);
+    }
+
+    @Test
+    void aFileThatFailsItsOwnChecksumEntersNoSnapshot() throws IOException {
+        hosts.hindrances(second).checksBulk = true;
+        hosts.hindrances(second).bulkByte = 1;
+
+        assertThatThrownBy(hosts.machine(second).trimKeeping(5)::join).hasMessageContaining("its own checksum");
+        await("it says so", () -> hosts.status(second).troubles().toString().contains("cannot make a snapshot"));
+        hosts.assertAllHeldBy(ABC);
+        assertThat(Disk.list(hosts.replicaFolder(second).snapshots())).isEmpty();
+    }
+
+    @Test
+    void damageThatAManifestVouchesForIsRefusedByItsReceiverAndMendedAtItsSource() throws IOException {
+        hosts.append(20, 200_000);
+        hosts.assertAllHeldBy(ABC);
+        hosts.hindrances(leader).bulkByte = 1;
+        ABC.forEach(name -> hosts.machine(name).trimKeeping(1).join());
+        ABC.forEach(name -> hosts.hindrances(name).checksBulk = true);
+        hosts.stop(third);
+        hosts.wipe(third);
+        hosts.start(third);
+
+        hosts.assertAllHeldBy(ABC);
+        for (String name : ABC) {
+            assertThat(Files.readAllBytes(bulkOf(name))[0]).as(name).isZero();
+        }
+    }
+
+    @Test
+    void whatFollowsDamageInALogIsKeptUntilTheReplicaIsCurrent() throws IOException {
+        hosts.append(20, 200_000);
+        hosts.assertAllHeldBy(ABC);
+        hosts.stopAll();
+        List<Path> files = logFilesOf(second);
+        DamageTest.flip(files.get(0));
+        hosts.start(second);
+        await(
+                "it is open",
+                () -> hosts.host(second).replica(hosts.group).report().isPresent());
+        assertThat(Disk.list(asideOf(second)))
+                .hasSizeGreaterThanOrEqualTo(files.size() - 1)
+                .contains(asideOf(second).resolve(files.get(0).getFileName()));
+
+        hosts.start(leader);
+        hosts.start(third);
+        hosts.assertAllHeldBy(ABC);
+        await("nothing is left aside", () -> !Files.exists(asideOf(second)));
+    }
+
+    @Test
+    void aGroupWhoseLogsAreAllEmptiedElectsNobodyUntilThatIsDeclaredRight() throws IOException {
+        hosts.host(leader).replica(hosts.group).lookAfterFiles();
+        hosts.stopAll();
+        for (String name : ABC) {
+            for (Path file : logFilesOf(name)) {
+                Files.delete(file);
+            }
+        }
+        startAll();
+        hosts.assertNoLeaderIsElected();
+        await(
+                "all say so",
+                () -> ABC.stream().allMatch(name -> hosts.status(name).lost()));
+
+        ABC.forEach(name -> hosts.machine(name).replica.declareCurrent());
+        await(
+                "it goes on",
+                () -> ABC.stream().allMatch(name -> hosts.status(name).current()));
+    }
+
+    @Test
+    void aReplicaThatCouldNotStoreItsVoteStandsAgain() throws IOException {
+        for (String name : List.of(second, third)) {
+            // Ratis cannot write its draft over this, until it next opens the folder.
+            Files.createDirectory(hosts.replicaFolder(name).segments().resolve("raft-meta.tmp"));
+        }
+        hosts.stop(leader);
+
+        hosts.append(1, 100);
+    }
+
+    @Test
+    void aReplicaWithNoRoomForTwoSnapshotsGivesUpItsOwnOnlyWhileTwoPeersAreSound() throws IOException {
+        hosts.machine(second).trimKeeping(5).join();
+        Path bulk = bulkOf(second);
+        var huge = new Manifest(new Position(9, 1_000), new byte[0], List.of(new Manifest.Part("huge", 1L << 60, 0)));
+        RatisReplica cramped = hosts.host(second).replica(hosts.group);
+        var offer = new Peers.SnapshotOffer(hosts.group, cramped.id(), leader, huge);
+        hosts.stop(third);
+        hosts.hindrances(second).applying = new CompletableFuture<>();
+        hosts.append(1, 100);
+        await("it is behind", () -> !hosts.status(second).current());
+        cramped.fetcher().offer(offer);
+        await("it says so", () -> hosts.status(second).troubles().toString().contains("no room"));
+        assertThat(bulk).exists();
+
+        hosts.hindrances(second).applying.complete(null);
+        hosts.start(third);
+        hosts.assertAllHeldBy(ABC);
+        cramped.fetcher().offer(offer);
+        await("it has made room", () -> !Files.exists(bulk));
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    /** Puts a link to itself in a file's place. That fails to open, as for lack of permission, and even for root. */
+    private static AutoCloseable bar(Path file) throws IOException {
+        Path away = Files.move(file, file.resolveSibling("away"));
+        Files.createSymbolicLink(file, file);
+        return () -> Files.move(away, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private void startAll() throws IOException {
+        for (String name : ABC) {
+            hosts.start(name);
+        }
+    }
+
+    private Path bulkOf(String name) throws IOException {
+        return Snapshots.filesIn(
+                        Disk.list(hosts.replicaFolder(name).snapshots()).get(0))
+                .resolve("bulk");
+    }
+
+    private Path asideOf(String name) {
+        return hosts.replicaFolder(name).path().resolve("set-aside");
+    }
+
+    private List<Path> logFilesOf(String name) {
+        try {
+            return new LogFolder(hosts.replicaFolder(name).segments())
+                    .segments().stream().map(LogFile::path).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
