@@ -22,12 +22,15 @@ public final class NodeTls {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTls.class);
 
     private final Path folder;
+    private final String host;
     private volatile Loaded loaded;
     private List<String> seen;
 
     private record Loaded(SslContext server, SslContext mutualServer, SslContext mutualClient, Instant expires) {}
 
-    public NodeTls(Path folder) throws IOException {
+    /** @param host the node's own, which each certificate must be for */
+    public NodeTls(Path folder, String host) throws IOException {
+ this.host = host;
         this.folder = folder;
         seen = contents();
         loaded = load();
@@ -84,6 +87,10 @@ public final class NodeTls {
         try {
             NodeIdentity own = NodeIdentity.read(folder);
             own.checkPair();
+            String mismatch = CertificateFit.mismatch(own.chain().get(0), host);
+ if (mismatch != null) {
+ throw new GeneralSecurityException("it " + mismatch);
+}
             Instant authorityEnds = NodeIdentity.certificates(folder.resolve("ca.pem")).stream()
                     .map(authority -> authority.getNotAfter().toInstant())
                     .max(Comparator.naturalOrder())

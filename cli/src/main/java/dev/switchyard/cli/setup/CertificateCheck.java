@@ -1,4 +1,5 @@
 package dev.switchyard.cli.setup;
+import dev.switchyard.transport.CertificateFit;
 
 import dev.switchyard.cli.Failure;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import java.util.Objects;
 final class CertificateCheck {
     private CertificateCheck() {}
 
-    /** A node with another's certificate could join, and be given replicas, though no peer can call it. */
     static void require(Path nodeFolder, String host) throws IOException {
         for (String name : List.of(Certificates.CA, Certificates.NODE, Certificates.NODE_KEY)) {
             if (!Files.isReadable(nodeFolder.resolve(name))) {
@@ -25,22 +25,20 @@ final class CertificateCheck {
             }
         }
         Path file = nodeFolder.resolve(Certificates.NODE);
-        try (InputStream pem = Files.newInputStream(file)) {
-            X509Certificate certificate =
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
-            certificate.checkValidity();
-            List<String> names = Objects.<Collection<List<?>>>requireNonNullElse(
-                            certificate.getSubjectAlternativeNames(), List.of())
-                    .stream()
-                    .map(name -> String.valueOf(name.get(1)))
-                    .toList();
-            String wildcard = host.replaceFirst("^[^.]+", "*");
-            if (names.stream().noneMatch(name -> name.equalsIgnoreCase(host) || name.equalsIgnoreCase(wildcard))) {
-                throw Failure.wrongCall(file + " is for " + names + ", not for " + host);
+        try {
+            String mismatch = CertificateFit.mismatch(read(nodeFolder), host);
+            if (mismatch != null) {
+                throw Failure.wrongCall(file + " " + mismatch);
             }
         } catch (CertificateException e) {
             throw Failure.refused(
                     file + " is not valid (" + e.getMessage() + "); `switchyard certs --renew` makes a new one");
+        }
+    }
+
+    static X509Certificate read(Path nodeFolder) throws IOException, CertificateException {
+        try (InputStream pem = Files.newInputStream(nodeFolder.resolve(Certificates.NODE))) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
         }
     }
 }

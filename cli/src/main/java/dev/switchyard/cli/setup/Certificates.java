@@ -1,4 +1,7 @@
 package dev.switchyard.cli.setup;
+import dev.switchyard.transport.CertificateFit;
+import java.security.cert.CertificateException;
+import java.util.List;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.core.control.leader.CertificateWarning;
@@ -67,6 +70,15 @@ public final class Certificates {
 
     public boolean has(String node) {
         return Files.exists(folderOf(node).resolve(NODE));
+    }
+
+    /** The hosts that the node's certificate is for; none if it has no certificate that can be read. */
+    List<String> names(String node) throws IOException {
+        try {
+            return has(node) ? CertificateFit.names(CertificateCheck.read(folderOf(node))) : List.of();
+        } catch (CertificateException damaged) {
+            return List.of();
+        }
     }
 
     /** Whether the node's certificate has ended, or ends so soon that {@code status} warns of it. */

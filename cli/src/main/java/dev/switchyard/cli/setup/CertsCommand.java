@@ -44,7 +44,7 @@ public final class CertsCommand implements Subcommand {
     @Option(names = "--valid", paramLabel = "TIME", description = "A node certificate's lifetime. Default: 825d.")
     private Duration lifetime = Certificates.NODE_LIFETIME;
 
-    @Option(names = "--renew", description = "Replace these nodes' certificates. The authority stays.")
+    @Option(names = "--renew", description = "Replace these nodes' certificates. The authority stays, and so do their names, unless you give others.")
     private boolean renew;
 
     @Mixin
@@ -56,8 +56,8 @@ public final class CertsCommand implements Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        List<Member> members =
-                new ArrayList<>(nodes.stream().map(Members::parse).toList());
+        List<Member> named = nodes.stream().map(Members::parse).toList();
+        List<Member> members = new ArrayList<>(named);
         if (charter != null) {
             members.addAll(0, CharterFile.read(charter).founders());
         }
@@ -70,8 +70,7 @@ public final class CertsCommand implements Subcommand {
         for (Member member : members) {
             boolean make = renew || !certificates.has(member.name());
             if (make) {
-                Set<String> hosts = new LinkedHashSet<>(List.of(member.host()));
-                hosts.addAll(furtherHosts);
+                Set<String> hosts = hosts(member, named.contains(member), certificates);
                 certificates.issue(member.name(), hosts, lifetime);
             }
             Path nodeFolder = certificates.folderOf(member.name());
@@ -83,5 +82,14 @@ public final class CertsCommand implements Subcommand {
                 table + "\nCopy each node's folder to its machine, where a running node takes it up, and give clients "
                         + certificates.caFile()
                         + ".\nKeep ca.key off the nodes: it is needed only to add a node or renew a certificate.");
+    }
+
+    /** The node's own host comes first. The charter has only the address that a node was founded with. */
+    private Set<String> hosts(Member member, boolean hostGiven, Certificates certificates) throws IOException {
+        List<String> before = certificates.names(member.name());
+        Set<String> hosts = new LinkedHashSet<>();
+        hosts.add(hostGiven || before.isEmpty() ? member.host() : before.get(0));
+        hosts.addAll(furtherHosts.isEmpty() ? before.stream().skip(1).toList() : furtherHosts);
+        return hosts;
     }
 }

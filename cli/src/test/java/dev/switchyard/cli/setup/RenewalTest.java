@@ -1,0 +1,54 @@
+package dev.switchyard.cli.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.cli.Switchyard;
+import dev.switchyard.transport.CertificateFit;
+import dev.switchyard.transport.NodeTls;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RenewalTest {
+    @TempDir
+    private Path folder;
+
+    @Test
+    void aRenewalKeepsTheNamesThatItDoesNotReplace() throws Exception {
+        Path charter = folder.resolve("charter.json");
+        run("init", "a=10.0.0.1", "b=10.0.0.2", "c=10.0.0.3", "--charter", charter.toString());
+        run("certs", "--charter", charter.toString(), "--also", "usage.example.com", "--out", folder.toString());
+        run("certs", "b=10.0.0.22", "--renew", "--out", folder.toString());
+
+        run("certs", "--charter", charter.toString(), "--renew", "--out", folder.toString());
+
+        assertThat(CertificateFit.names(CertificateCheck.read(folder.resolve("b")))).containsExactly("10.0.0.22", "usage.example.com");
+    }
+
+    @Test
+    void aRunningNodeKeepsItsCertificateIfTheNewOneIsForAnotherHost() throws IOException {
+        Certificates certificates = new Certificates(folder);
+        certificates.issue("a", List.of("10.0.0.22"), Duration.ofDays(1));
+        NodeTls tls = new NodeTls(certificates.folderOf("a"), "10.0.0.22");
+        Instant first = tls.expires();
+
+        certificates.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
+        tls.refresh();
+        assertThat(tls.expires()).isEqualTo(first);
+
+        certificates.issue("a", List.of("10.0.0.22"), Duration.ofDays(100));
+        tls.refresh();
+        assertThat(tls.expires()).isAfter(first);
+    }
+
+    private static void run(String... arguments) {
+        StringWriter said = new StringWriter();
+assertThat(Switchyard.run(new PrintWriter(said), new PrintWriter(said), arguments)).as(said::toString).isZero();
+    }
+}
