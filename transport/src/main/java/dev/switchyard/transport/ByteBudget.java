@@ -24,6 +24,11 @@ public final class ByteBudget {
         return free.getAndUpdate(left -> left >= bytes ? left - bytes : left) >= bytes;
     }
 
+    /** For bytes that are held already. Nobody else gets any until the budget is kept again. */
+    public void takeAnyway(long bytes) {
+        free.addAndGet(-bytes);
+    }
+
     public void give(long bytes) {
         free.addAndGet(bytes);
     }

@@ -85,7 +85,9 @@ public final class CloudEvents {
         if (contentType != null) {
             event.put("datacontenttype", contentType);
         }
-        if (!data.isEmpty()) {
+        if (data.length() > EventDraft.MAX_WRAPPED_BYTES) {
+ problem = EventDraft.TOO_LARGE;
+} else if (!data.isEmpty()) {
             event.put("data_base64", Base64.getEncoder().encodeToString(data.copy()));
         }
         return problem == null ? decodeOne(Json.encode(event)) : invalid(problem, Json.encode(event));

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One event as its attributes arrive, in any order. Reused, so that a valid event allocates nothing. */
 final class EventDraft {
+    static final String TOO_LARGE = "data and extensions take more than " + EventFormat.MAX_REST_BYTES / 1024 + " KiB";
+    /** Wrapped data past this cannot fit however it is spelled, so it is refused before it is copied again and again. */
+    static final int MAX_WRAPPED_BYTES = 8 * EventFormat.MAX_REST_BYTES;
+
     private static final Bytes DATA_KEY = Bytes.of("\"data\":{".getBytes(UTF_8));
     private static final Bytes VALUE_KEY = Bytes.utf8("\"value\":\"");
 
@@ -65,10 +69,13 @@ final class EventDraft {
         if (EventFormat.isClamped(timeNanos)) {
             attributes.putRaw(Bytes.utf8("\"time\":\"" + times.last() + "\","));
         }
+        if (data.size() > EventFormat.MAX_REST_BYTES) {
+ return TOO_LARGE;
+}
         closeRest();
         keepSpelling(attributes, 0, data.size() > 0);
         if (attributes.size() > EventFormat.MAX_REST_BYTES) {
-            return "data and extensions take more than " + EventFormat.MAX_REST_BYTES / 1024 + " KiB";
+            return TOO_LARGE;
         }
         EventFormat.write(
                 run, timeNanos, tenant.bytes(), meter.bytes(), source.bytes(), id.bytes(), value, attributes.bytes());

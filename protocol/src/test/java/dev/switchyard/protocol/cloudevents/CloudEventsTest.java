@@ -1,4 +1,6 @@
 package dev.switchyard.protocol.cloudevents;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -291,6 +293,21 @@ class CloudEventsTest {
                         assertThat(rest(events)).isEqualTo(expected);
                     }
                 });
+    }
+
+    @Test
+    void wrappedDataThatCannotFitIsRefusedWithoutBeingCopied() {
+        byte[] huge = "A".repeat(16 << 20).getBytes(UTF_8);
+        Bytes structured = around(event("a", ",\"data_base64\":\"").replace("}", ""), huge, "\"}");
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        binary("application/octet-stream", new byte[1]);
+        Encoder run = new Encoder();
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        assertThat(binary("application/octet-stream", huge).problems().get(0)).contains("128 KiB");
+        assertThat(CloudEvents.decodeJson(structured, 1, run).problems().get(0)).contains("128 KiB");
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(huge.length);
     }
 
     private static DecodedEvents binary(String contentType, byte[] data) {

@@ -183,6 +183,30 @@ class HttpPortTest {
     }
 
     @Test
+    void verdictsThatAreNotReadCountAsRequestsUntilTheyAreWritten() throws IOException {
+        node.judgeAs(false, Verdict.TOO_LATE);
+        String many = (EVENT + "\n").repeat(100_000);
+        try (RawClient sleeper = new RawClient(node.port)) {
+            assertThat(sleeper.send(head(POST, "Content-Length: " + many.length()) + many).readHead().status()).isEqualTo(422);
+
+            assertThat(client.post("/v1/events", many).status()).isEqualTo(429);
+        }
+        while (client.post("/v1/events", many).status() == 429) {
+            Thread.onSpinWait(); // Until the node sees the connection close, and frees what it held.
+        }
+    }
+
+    @Test
+    void aNodeThatIsOutOfTouchCannotSayThatATokenIsUnknown() throws IOException {
+        String request = head("GET /v1/status").replace("Bearer operator", "Bearer new");
+        assertThat(client.send(request).read().status()).isEqualTo(401);
+
+        node.answers.put("isInTouch", call -> false);
+
+        assertThat(client.send(request).read().status()).isEqualTo(503);
+    }
+
+    @Test
     void aLargeReplyThatIsNotReadHoldsUpOnlyItsOwnTokensLargeReplies() throws IOException {
         Window window = new Window(60, 0);
         Totals rows = FakeNode.totals(

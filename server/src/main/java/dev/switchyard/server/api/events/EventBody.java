@@ -1,4 +1,9 @@
 package dev.switchyard.server.api.events;
+import java.io.OutputStreamWriter;
+import java.io.InputStreamReader;
+import java.io.Writer;
+import java.io.Reader;
+import java.io.ByteArrayOutputStream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -113,13 +118,28 @@ final class EventBody {
             if (charset.equals(UTF_8)) {
                 return body;
             }
-            ByteBuffer sent = ByteBuffer.wrap(body.array(), body.offset(), body.length());
-            return Bytes.of(charset.newDecoder().decode(sent).toString().getBytes(UTF_8));
+            return recode(body, charset);
         } catch (IllegalArgumentException e) {
             throw new Problem(415, "the charset " + name + " is unknown; send UTF-8");
-        } catch (CharacterCodingException e) {
+        } catch (IOException e) {
             throw Problem.badRequest("the body is not in the charset that it names, " + name);
         }
+    }
+
+    /** A little at a time, since the whole as characters would take several times the body's size. */
+    private static Bytes recode(Bytes body, Charset charset) throws IOException {
+        ByteArrayOutputStream utf8 = new ByteArrayOutputStream(body.length());
+        try (Reader in = new InputStreamReader(new ByteArrayInputStream(body.array(), body.offset(), body.length()), charset.newDecoder());
+                Writer out = new OutputStreamWriter(utf8, UTF_8)) {
+            char[] some = new char[8192];
+            for (int read = in.read(some); read >= 0; read = in.read(some)) {
+                out.write(some, 0, read);
+                if (utf8.size() > MAX_BYTES) {
+                    throw new Problem(413, "the body is over " + (MAX_BYTES >> 20) + " MiB in UTF-8; no event was taken");
+                }
+            }
+        }
+        return Bytes.of(utf8.toByteArray());
     }
 
     private static List<Map.Entry<String, byte[]>> attributes(HttpHeaders headers) {

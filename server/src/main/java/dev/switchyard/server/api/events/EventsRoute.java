@@ -104,7 +104,7 @@ public final class EventsRoute {
     private CompletableFuture<Response> submit(Request request, Bytes body, Encoder run) {
         boolean backfill = request.flag("backfill");
         DecodedEvents events = EventBody.decode(request.headers(), body, run);
-        VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics);
+        VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics, bodies.bytes());
         if (events.invalid().isEmpty()) {
             return judge(events, backfill).thenApplyAsync(writer::write, request.network());
         }

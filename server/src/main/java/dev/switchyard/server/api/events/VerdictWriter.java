@@ -1,4 +1,5 @@
 package dev.switchyard.server.api.events;
+import dev.switchyard.transport.ByteBudget;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -34,6 +35,7 @@ final class VerdictWriter {
     private final int count;
     private final SortedMap<Integer, String> problems;
     private final NodeMetrics metrics;
+    private final ByteBudget room;
     private Bytes unknown = Bytes.EMPTY;
     private @Nullable String unknownDetail;
 
@@ -79,8 +81,12 @@ final class VerdictWriter {
         }
     }
 
-    /** @param problems the events that were invalid before they reached the gateway, by their place in the request */
-    VerdictWriter(Texts texts, int count, SortedMap<Integer, String> problems, NodeMetrics metrics) {
+    /**
+     * @param problems the events that were invalid before they reached the gateway, by their place in the request
+     * @param room that of requests, where a reply counts until it is written: its sender may never read it
+     */
+    VerdictWriter(Texts texts, int count, SortedMap<Integer, String> problems, NodeMetrics metrics, ByteBudget room) {
+ this.room = room;
         this.texts = texts;
         this.count = count;
         this.problems = problems;
@@ -110,7 +116,12 @@ final class VerdictWriter {
         }
         metrics.countHttpEvents(counts, problems.size());
         Bytes body = out.putByte(']').putByte('}').bytes();
-        return new Response(status(counts, judged), Response.JSON, body, Map.of(), null, () -> giveBack(out));
+        int heldBytes = out.array().length;
+        room.takeAnyway(heldBytes);
+        return new Response(status(counts, judged), Response.JSON, body, Map.of(), null, () -> {
+ room.give(heldBytes);
+ giveBack(out);
+});
     }
 
     private Encoder borrow() {
