@@ -103,7 +103,9 @@ public final class Node implements AutoCloseable {
         Settings settings = config.charter().settings();
         Clock wall = Clock.offset(Clock.systemUTC(), config.clockOffset());
         MemoryBudget budget = MemoryBudget.ofHeap();
-        NodeTls tls = config.tlsFolder() == null ? null : new NodeTls(config.tlsFolder(), config.self().host());
+        NodeTls tls = config.tlsFolder() == null
+                ? null
+                : new NodeTls(config.tlsFolder(), config.self().host());
         // Apart, so that a flood of clients cannot delay heartbeats.
         Network peerNetwork = keep(Network.withOneLoopFor(8, "peers"));
         Network clientNetwork = keep(new Network(Math.min(8, CORES), "clients"));

@@ -14,7 +14,8 @@ public final class CertificateFit {
 
     /** The host names and addresses that it is for, in their order. */
     public static List<String> names(X509Certificate certificate) throws CertificateParsingException {
-        return Objects.<Collection<List<?>>>requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of()).stream()
+        return Objects.<Collection<List<?>>>requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of())
+                .stream()
                 .map(name -> String.valueOf(name.get(1)))
                 .toList();
     }

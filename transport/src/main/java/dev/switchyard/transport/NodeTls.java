@@ -30,7 +30,7 @@ public final class NodeTls {
 
     /** @param host the node's own, which each certificate must be for */
     public NodeTls(Path folder, String host) throws IOException {
- this.host = host;
+        this.host = host;
         this.folder = folder;
         seen = contents();
         loaded = load();
@@ -88,9 +88,9 @@ public final class NodeTls {
             NodeIdentity own = NodeIdentity.read(folder);
             own.checkPair();
             String mismatch = CertificateFit.mismatch(own.chain().get(0), host);
- if (mismatch != null) {
- throw new GeneralSecurityException("it " + mismatch);
-}
+            if (mismatch != null) {
+                throw new GeneralSecurityException("it " + mismatch);
+            }
             Instant authorityEnds = NodeIdentity.certificates(folder.resolve("ca.pem")).stream()
                     .map(authority -> authority.getNotAfter().toInstant())
                     .max(Comparator.naturalOrder())

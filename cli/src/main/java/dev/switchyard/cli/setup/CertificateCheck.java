@@ -1,7 +1,7 @@
 package dev.switchyard.cli.setup;
-import dev.switchyard.transport.CertificateFit;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.transport.CertificateFit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -9,9 +9,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 
 /** Checks a node's folder at its start. It is apart from {@link Certificates}, whose library is slow to load. */
 final class CertificateCheck {

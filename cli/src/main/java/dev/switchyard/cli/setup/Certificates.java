@@ -1,10 +1,8 @@
 package dev.switchyard.cli.setup;
-import dev.switchyard.transport.CertificateFit;
-import java.security.cert.CertificateException;
-import java.util.List;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.core.control.leader.CertificateWarning;
+import dev.switchyard.transport.CertificateFit;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -16,10 +14,12 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;

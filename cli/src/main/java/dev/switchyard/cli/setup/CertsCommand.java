@@ -44,7 +44,10 @@ public final class CertsCommand implements Subcommand {
     @Option(names = "--valid", paramLabel = "TIME", description = "A node certificate's lifetime. Default: 825d.")
     private Duration lifetime = Certificates.NODE_LIFETIME;
 
-    @Option(names = "--renew", description = "Replace these nodes' certificates. The authority stays, and so do their names, unless you give others.")
+    @Option(
+            names = "--renew",
+            description =
+                    "Replace these nodes' certificates. The authority stays, and so do their names, unless you give others.")
     private boolean renew;
 
     @Mixin

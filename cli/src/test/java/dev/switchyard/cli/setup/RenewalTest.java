@@ -28,7 +28,8 @@ class RenewalTest {
 
         run("certs", "--charter", charter.toString(), "--renew", "--out", folder.toString());
 
-        assertThat(CertificateFit.names(CertificateCheck.read(folder.resolve("b")))).containsExactly("10.0.0.22", "usage.example.com");
+        assertThat(CertificateFit.names(CertificateCheck.read(folder.resolve("b"))))
+                .containsExactly("10.0.0.22", "usage.example.com");
     }
 
     @Test
@@ -49,6 +50,8 @@ class RenewalTest {
 
     private static void run(String... arguments) {
         StringWriter said = new StringWriter();
-assertThat(Switchyard.run(new PrintWriter(said), new PrintWriter(said), arguments)).as(said::toString).isZero();
+        assertThat(Switchyard.run(new PrintWriter(said), new PrintWriter(said), arguments))
+                .as(said::toString)
+                .isZero();
     }
 }

@@ -160,7 +160,8 @@ final class Admission {
     private byte[] judgeTimes(long logTimeS, long realTimeMs, long unopenedNanos) {
         long earliest = EventFormat.nanos(logTimeS - settings.latenessS(), 0);
         long latest = EventFormat.nanos(logTimeS + settings.maxFutureS(), 0);
-        long latestByRealTime = realTimeMs * 1_000_000 + EventFormat.nanos(settings.maxFutureS(), 0);
+        long latestByRealTime =
+                EventFormat.nanos(realTimeMs / 1000 + settings.maxFutureS(), (int) (realTimeMs % 1000) * 1_000_000);
         long forgottenS = identities.forgottenThroughS();
         byte[] codes = new byte[run.count()];
         for (int i = 0; i < codes.length; i++) {

@@ -86,8 +86,8 @@ public final class CloudEvents {
             event.put("datacontenttype", contentType);
         }
         if (data.length() > EventDraft.MAX_WRAPPED_BYTES) {
- problem = EventDraft.TOO_LARGE;
-} else if (!data.isEmpty()) {
+            problem = EventDraft.TOO_LARGE;
+        } else if (!data.isEmpty()) {
             event.put("data_base64", Base64.getEncoder().encodeToString(data.copy()));
         }
         return problem == null ? decodeOne(Json.encode(event)) : invalid(problem, Json.encode(event));

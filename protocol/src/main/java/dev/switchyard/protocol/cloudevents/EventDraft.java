@@ -70,8 +70,8 @@ final class EventDraft {
             attributes.putRaw(Bytes.utf8("\"time\":\"" + times.last() + "\","));
         }
         if (data.size() > EventFormat.MAX_REST_BYTES) {
- return TOO_LARGE;
-}
+            return TOO_LARGE;
+        }
         closeRest();
         keepSpelling(attributes, 0, data.size() > 0);
         if (attributes.size() > EventFormat.MAX_REST_BYTES) {

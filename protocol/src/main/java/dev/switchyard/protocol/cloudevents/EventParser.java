@@ -207,8 +207,8 @@ final class EventParser {
 
     private @Nullable String readWrapped() {
         if (wrapped.length > EventDraft.MAX_WRAPPED_BYTES) {
- return EventDraft.TOO_LARGE;
-}
+            return EventDraft.TOO_LARGE;
+        }
         if (!has(Attribute.DATA_BASE64)) {
             return data.readString(wrapped, declared);
         }

@@ -10,6 +10,7 @@ import dev.switchyard.protocol.GroupId;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,12 @@ public interface ClusterLink {
     /** Why log time does not follow the wall clocks; null if it does, or if control has no leader. */
     @Nullable
     ClockTrouble clockTrouble();
+
+    /** The latest that real time can be; empty if this node cannot tell. */
+    OptionalLong latestRealTimeMs();
+
+    /** False if control may have stopped waiting for this node to learn what it decides. */
+    boolean isInTouch();
 
     /** Every node, those that are down included. */
     List<Member> members();

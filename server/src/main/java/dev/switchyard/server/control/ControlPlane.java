@@ -8,6 +8,7 @@ import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.Tokens;
@@ -35,6 +36,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -168,6 +170,18 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public @Nullable ClockTrouble clockTrouble() {
         return clock.trouble();
+    }
+
+    @Override
+    public OptionalLong latestRealTimeMs() {
+        return clock.latestRealTimeMs();
+    }
+
+    @Override
+    public boolean isInTouch() {
+        ClockTrouble trouble = clock.trouble();
+        // While log time stands still, control's answers bring no ticks.
+        return poller.quietMs() < NodeReports.DOWN_AFTER_MS || (trouble != null && trouble.stopped());
     }
 
     @Override

@@ -76,6 +76,7 @@ final class LocalReplicas {
                 now.limitsReached(),
                 now.awaitsRefusalsOf(),
                 clock.witnessedMs(),
+                clock.isSynchronized(),
                 now.certificateExpires(),
                 process);
     }

@@ -2,6 +2,7 @@ package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.clock.ClockTrouble;
+import dev.switchyard.core.control.clock.RealTimeBound;
 import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
@@ -12,6 +13,8 @@ import dev.switchyard.server.runtime.Loop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +25,17 @@ import org.slf4j.LoggerFactory;
 final class NodeClock {
     private static final Logger LOG = LoggerFactory.getLogger(NodeClock.class);
     private static final long SAVE_AFTER_DRIFT_MS = 500;
-    private static final long NEWS_FRESH_MS = 5000;
+    private static final long ASK_KERNEL_EVERY_MS = 5000;
 
     private final Path file;
     private final LongSupplier wallMs;
     private final Executor disk;
     private final TimeWitness witness;
+    private final RealTimeBound realTime = new RealTimeBound();
     private @Nullable Long savedMs;
-    private @Nullable ClockTrouble trouble;
-    private long heardAtMs;
+    private boolean troubled;
+    private volatile boolean synchronizedClock;
+    private long askedKernelAtMs = Loop.nowMs();
 
     record Saved(String boot, long bootedAtMs) {}
 
@@ -39,6 +44,9 @@ final class NodeClock {
         this.wallMs = wallMs;
         this.disk = disk;
         witness = new TimeWitness(load(file));
+        if (witnessedMs() == null) {
+            askKernel();
+        }
     }
 
     long wallMs() {
@@ -46,17 +54,42 @@ final class NodeClock {
     }
 
     synchronized @Nullable Long witnessedMs() {
-        return witness.timeMs(Boot.elapsedMs());
+        Long timeMs = witness.timeMs(Boot.elapsedMs());
+        realTime.witness(timeMs, Loop.nowMs());
+        return timeMs;
+    }
+
+    /** Whether the kernel vouches for the wall clock. It is asked only while this node has no witness. */
+    synchronized boolean isSynchronized() {
+        if (witness.bootedAtMs() != null) {
+            return false;
+        }
+        if (Loop.nowMs() - askedKernelAtMs > ASK_KERNEL_EVERY_MS) {
+            askedKernelAtMs = Loop.nowMs();
+            CompletableFuture.runAsync(this::askKernel);
+        }
+        return synchronizedClock;
+    }
+
+    /** The kernel knows nothing of a clock that a fault test has shifted. */
+    private void askKernel() {
+        synchronizedClock =
+                Math.abs(wallMs() - System.currentTimeMillis()) < SAVE_AFTER_DRIFT_MS && KernelClock.isSynchronized();
+    }
+
+    synchronized OptionalLong latestRealTimeMs() {
+        return realTime.latestMs(wallMs(), Loop.nowMs());
     }
 
     synchronized void hear(ClockNews news) {
         ClockTrouble told = news.trouble();
-        if (told != null && trouble == null) {
+        if (told != null && !troubled) {
             LOG.warn("{}", told.message());
         }
-        trouble = told;
-        heardAtMs = Loop.nowMs();
+        troubled = told != null;
+        realTime.hear(news, wallMs(), Loop.nowMs());
         witness.hear(news, wallMs(), Boot.elapsedMs());
+        realTime.witness(witness.timeMs(Boot.elapsedMs()), Loop.nowMs());
         Long bootedAtMs = witness.bootedAtMs();
         if (bootedAtMs != null && (savedMs == null || Math.abs(bootedAtMs - savedMs) > SAVE_AFTER_DRIFT_MS)) {
             savedMs = bootedAtMs;
@@ -66,7 +99,7 @@ final class NodeClock {
 
     /** As control's leader has lately said. */
     synchronized @Nullable ClockTrouble trouble() {
-        return Loop.nowMs() - heardAtMs < NEWS_FRESH_MS ? trouble : null;
+        return realTime.trouble(Loop.nowMs());
     }
 
     private static @Nullable Long load(Path file) {

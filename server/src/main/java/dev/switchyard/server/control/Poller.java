@@ -3,6 +3,7 @@ package dev.switchyard.server.control;
 import dev.switchyard.core.control.balance.ReplicaInstruction;
 import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -50,7 +51,7 @@ final class Poller implements AutoCloseable {
     private final Set<String> polling = new HashSet<>();
     private @Nullable String leader;
     private @Nullable String objection;
-    private volatile long heardMs = -LATE_MS;
+    private volatile long heardMs = -NodeReports.DOWN_AFTER_MS;
     private volatile Set<String> fullNodes = Set.of();
     private @Nullable ScheduledFuture<?> nextPulse;
     private long searchAtMs;

@@ -95,9 +95,9 @@ public final class RouteTable {
         }
         Grant grant = link.authenticate(authorization.substring(BEARER.length()).strip());
         if (grant == null) {
-            // A client gives up on a 401, and a node that has just started may merely not know the token yet.
-            throw link.timeline().timeS() == 0
-                    ? new Problem(503, "this node has not yet heard from the cluster")
+            // A client gives up on a 401, and a node that is out of touch may merely not know the token yet.
+            throw link.timeline().timeS() == 0 || !link.isInTouch()
+                    ? new Problem(503, "this node does not know the token, but is out of touch with the cluster")
                     : unauthorized("the token is unknown or revoked");
         }
         if (!access.allows(grant)) {

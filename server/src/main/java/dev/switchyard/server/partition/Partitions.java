@@ -117,7 +117,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
         Charter charter = config.charter();
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
-        TimelineFeed timeline = new TimelineFeed(config.self().name(), wall);
+        TimelineFeed timeline = new TimelineFeed(config.self().name(), wall, link::latestRealTimeMs);
         AtomicInteger leading = new AtomicInteger();
         WorkerWarmUp workerWarmUp = new WorkerWarmUp(workers, link, () -> leading.get() > 0);
         warmUp.include(workerWarmUp::isRunning);

@@ -3,9 +3,11 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.server.runtime.Loop;
 import java.time.Clock;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Control's timeline as this node's partitions see it, and a guess at real time for when it lags. */
 final class TimelineFeed {
@@ -13,11 +15,12 @@ final class TimelineFeed {
     private static final String SLOW_FEED = System.getProperty("switchyard.slowFeed", "");
 
     private final Clock wall;
+    private final Supplier<OptionalLong> latestRealTimeMs;
     private final Executor delivery;
     private volatile Timeline timeline = Timeline.EMPTY;
-    private volatile long offsetMs = Long.MIN_VALUE / 2;
 
-    TimelineFeed(String node, Clock wall) {
+    TimelineFeed(String node, Clock wall, Supplier<OptionalLong> latestRealTimeMs) {
+        this.latestRealTimeMs = latestRealTimeMs;
         this.wall = wall;
         delivery = SLOW_FEED.startsWith(node + ":")
                 ? CompletableFuture.delayedExecutor(
@@ -38,7 +41,6 @@ final class TimelineFeed {
             return false;
         }
         timeline = newest;
-        offsetMs = newest.timeS() * 1000 - Loop.nowMs();
         return true;
     }
 
@@ -51,8 +53,8 @@ final class TimelineFeed {
         return Loop.nowMs() - wall.millis();
     }
 
-    /** The later of two clocks, since a guess that is too late only makes a client try again. */
+    /** If this node cannot tell, it may be any time at all. */
     long guessRealTimeMs() {
-        return Math.max(wall.millis(), Loop.nowMs() + offsetMs);
+        return latestRealTimeMs.get().orElse(Long.MAX_VALUE);
     }
 }

@@ -54,6 +54,7 @@ final class FakeNode implements AutoCloseable {
     FakeNode(HttpLimits limits) {
         answers.put("onChange", call -> null);
         answers.put("clockTrouble", call -> null);
+        answers.put("isInTouch", call -> true);
         answers.put("timeline", call -> Timeline.EMPTY.withTick(LOG_TIME_S));
         answers.put(
                 "authenticate",

@@ -187,7 +187,10 @@ class HttpPortTest {
         node.judgeAs(false, Verdict.TOO_LATE);
         String many = (EVENT + "\n").repeat(100_000);
         try (RawClient sleeper = new RawClient(node.port)) {
-            assertThat(sleeper.send(head(POST, "Content-Length: " + many.length()) + many).readHead().status()).isEqualTo(422);
+            assertThat(sleeper.send(head(POST, "Content-Length: " + many.length()) + many)
+                            .readHead()
+                            .status())
+                    .isEqualTo(422);
 
             assertThat(client.post("/v1/events", many).status()).isEqualTo(429);
         }

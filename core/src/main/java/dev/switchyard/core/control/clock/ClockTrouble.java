@@ -8,8 +8,9 @@ import java.util.stream.LongStream;
  * Why log time does not follow the wall clocks, and what an operator can do.
  *
  * @param stopped whether log time stands still meanwhile
+ * @param clocksAheadMs how far the wall clocks are ahead of the time that control keeps, if they are
  */
-public record ClockTrouble(boolean stopped, String message) {
+public record ClockTrouble(boolean stopped, long clocksAheadMs, String message) {
     /** How the message begins while it is stopped. */
     public static final String STOPPED = "Log time stands still";
 
@@ -19,6 +20,7 @@ public record ClockTrouble(boolean stopped, String message) {
     static ClockTrouble jumped(long byMs, Instant clocks) {
         return new ClockTrouble(
                 false,
+                Math.max(0, byMs),
                 "The nodes' wall clocks have jumped %s by %s. Log time does not follow them, and runs on by elapsed time. "
                                 .formatted(byMs > 0 ? "forward" : "back", span(byMs))
                         + CONFIRM.formatted(clocks));
@@ -27,6 +29,7 @@ public record ClockTrouble(boolean stopped, String message) {
     static ClockTrouble longOutage(long forMs, Instant clocks) {
         return new ClockTrouble(
                 true,
+                forMs,
                 STOPPED
                         + ": the nodes' wall clocks are %s ahead of it, and no node can tell whether that much time has passed. "
                                 .formatted(span(forMs))
@@ -36,6 +39,7 @@ public record ClockTrouble(boolean stopped, String message) {
     static ClockTrouble aheadOfClocks(long byMs) {
         return new ClockTrouble(
                 true,
+                0,
                 STOPPED
                         + (": it is %s ahead of the nodes' wall clocks, and never goes back. If they are wrong, "
                                         + "put them right. If not, wait that long, or back up this cluster and restore into a new one.")

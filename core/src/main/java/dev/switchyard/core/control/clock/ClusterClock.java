@@ -23,7 +23,9 @@ public final class ClusterClock {
     static final long AGREEMENT_MS = 1000;
     /** A larger step is a jump. A witness can be off by as much as two clocks that agree. */
     static final long JUMP_MS = 2 * AGREEMENT_MS;
-    /** The longest outage that ends by itself when no node can vouch for its length. */
+    /** The longest outage that wall clocks alone can end. Clocks that are this fast still leave the default lateness some room. */
+    private static final long UNSYNCHRONIZED_MS = 10 * 60_000;
+    /** The longest that ends by itself when a kernel vouches for the clocks, but no node for the outage's length. */
     private static final long UNVOUCHED_MS = 6 * 3_600_000;
     /** Time for an operator to read the command, look at a watch and paste it. */
     private static final long CONFIRMATION_MS = 15 * 60_000;
@@ -39,9 +41,10 @@ public final class ClusterClock {
      *
      * @param clocksMs the timekeepers' wall clocks
      * @param witnessesMs the time by each node's witness
+     * @param synchronizedMs the wall clocks that their kernels call synchronized
      * @param complete whether every node has had time to speak
      */
-    public record Readings(List<Long> clocksMs, List<Long> witnessesMs, boolean complete) {}
+    public record Readings(List<Long> clocksMs, List<Long> witnessesMs, List<Long> synchronizedMs, boolean complete) {}
 
     /** A replica that does not lead keeps time by the ticks, in case it comes to lead with too few clocks. */
     public void sawTick(long tickS, long nowMs) {
@@ -58,7 +61,7 @@ public final class ClusterClock {
             offsetMs = votedMs;
         } else if (!readings.witnessesMs().isEmpty()) {
             offsetMs = OptionalLong.of(witnessed(readings));
-        } else if (logTimeS > 0 && votedMs.isPresent() && votedMs.getAsLong() - loggedMs > UNVOUCHED_MS) {
+        } else if (logTimeS > 0 && votedMs.isPresent() && votedMs.getAsLong() - loggedMs > longestOutageMs(readings)) {
             trouble = ClockTrouble.longOutage(votedMs.getAsLong() - loggedMs, voted(nowMs));
         } else if (votedMs.isPresent() && (readings.complete() || logTimeS == 0)) {
             offsetMs = votedMs;
@@ -67,6 +70,11 @@ public final class ClusterClock {
         if (offsetMs.isPresent() && trouble == null) {
             assess(readings, loggedMs - offsetMs.getAsLong(), confirmed, nowMs);
         }
+    }
+
+    /** Once every machine has restarted, a hardware clock that holds local time looks like an outage of hours. */
+    private long longestOutageMs(Readings readings) {
+        return isNear(votedMs.getAsLong(), readings.synchronizedMs()) ? UNVOUCHED_MS : UNSYNCHRONIZED_MS;
     }
 
     /** The vote of the clocks that have not jumped, or else the witnesses' own time. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
  * @param awaitsRefusalsOf the members whose lists of refused events it has yet to copy its share from
  * @param witnessedMs the time by its {@link TimeWitness}; null if that cannot tell
+ * @param clockSynchronized whether its kernel says so of its wall clock; it is asked only while there is no witness
  * @param certificateExpires null without TLS
  * @param process differs with each start of the node
  */
@@ -36,6 +37,7 @@ public record Heartbeat(
         List<String> limitsReached,
         List<String> awaitsRefusalsOf,
         @Nullable Long witnessedMs,
+        boolean clockSynchronized,
         @Nullable Instant certificateExpires,
         long process) {
     /** A move copies a whole log, so few run into a node at once. */
@@ -93,7 +95,7 @@ public record Heartbeat(
                 && replicas.stream().noneMatch(replica -> replica.leading() || node.equals(replica.leader()));
     }
 
-    /** Of a node with room. */
+    /** Of a node with room, whose kernel vouches for its clock. */
     public Heartbeat(
             Member member,
             long wallMs,
@@ -115,6 +117,7 @@ public record Heartbeat(
                 List.of(),
                 List.of(),
                 witnessedMs,
+                true,
                 null,
                 0);
     }

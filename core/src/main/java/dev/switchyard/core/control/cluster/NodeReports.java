@@ -55,6 +55,14 @@ public final class NodeReports {
                 .toList();
     }
 
+    /** The wall clocks that their kernels call synchronized, less the monotonic clock. */
+    public List<Long> synchronizedClocksMs(long nowMs) {
+        return allUp(nowMs).stream()
+                .filter(last -> last.beat().clockSynchronized())
+                .map(Heard::clockOffsetMs)
+                .toList();
+    }
+
     /** The nodes that are up and have no memory for more identities. */
     public List<String> full(long nowMs) {
         return full.stream().filter(node -> up(node, nowMs) != null).toList();

@@ -253,7 +253,11 @@ public final class ControlLeader {
                 .map(heard -> Objects.requireNonNull(heard).clockOffsetMs())
                 .toList();
         clock.vote(
-                new ClusterClock.Readings(clocksMs, census.witnessesMs(), census.complete(roster, nowMs)),
+                new ClusterClock.Readings(
+                        clocksMs,
+                        census.witnessesMs(),
+                        census.synchronizedClocksMs(nowMs),
+                        census.complete(roster, nowMs)),
                 Math.max(tickedS, state.timeS()),
                 nowMs);
         ClockTrouble trouble = clock.trouble();

@@ -152,6 +152,24 @@ class LogTimeTest {
     }
 
     @Test
+    void afterAllMachinesHaveRestartedClocksThatNoKernelVouchesForCrossOnlyMinutes() {
+        rig.unsynchronized.addAll(rig.nodes.keySet());
+        restartAllAfter(9 * 60_000);
+        long beforeS = rig.state.timeS();
+        assertThat(beforeS).isEqualTo(rig.realS());
+
+        setAllClocks(rig, 2 * HOUR_MS);
+        restartAllAfter(HOUR_MS);
+        assertThat(rig.state.timeS()).isEqualTo(beforeS);
+        assertThat(rig.status().warnings()).singleElement().asString().contains("confirm-time");
+
+        setAllClocks(rig, 0);
+        rig.unsynchronized.remove("n2");
+        rig.run(2);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
     void theRightTimeDoesNotConfirmWrongClocks() {
         long beforeS = rig.state.timeS();
         setAllClocks(rig, 24 * HOUR_MS);

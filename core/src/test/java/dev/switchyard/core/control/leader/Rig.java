@@ -68,6 +68,7 @@ final class Rig {
     final Map<String, Long> diskBytes = new HashMap<>();
     final Map<GroupId, Long> replicaBytes = new HashMap<>();
     final List<ReplicaInstruction> handovers = new ArrayList<>();
+    final Set<String> unsynchronized = new HashSet<>();
     final Set<String> warmingUp = new HashSet<>();
     final Map<String, List<String>> awaitsRefusalsOf = new HashMap<>();
     final Set<String> behindInLedger = new HashSet<>();
@@ -271,6 +272,7 @@ final class Rig {
                                 List.of(),
                                 awaitsRefusalsOf.getOrDefault(name, List.of()),
                                 witness.timeMs(nowMs),
+                                !unsynchronized.contains(name),
                                 certificates.get(name),
                                 0),
                         nowMs);

@@ -1,9 +1,4 @@
 package dev.switchyard.server.api.events;
-import java.io.OutputStreamWriter;
-import java.io.InputStreamReader;
-import java.io.Writer;
-import java.io.Reader;
-import java.io.ByteArrayOutputStream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,10 +14,13 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.io.InputStreamReader;
+import java.io.OutputStreamWriter;
+import java.io.Reader;
+import java.io.Writer;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
@@ -129,13 +127,15 @@ final class EventBody {
     /** A little at a time, since the whole as characters would take several times the body's size. */
     private static Bytes recode(Bytes body, Charset charset) throws IOException {
         ByteArrayOutputStream utf8 = new ByteArrayOutputStream(body.length());
-        try (Reader in = new InputStreamReader(new ByteArrayInputStream(body.array(), body.offset(), body.length()), charset.newDecoder());
+        try (Reader in = new InputStreamReader(
+                        new ByteArrayInputStream(body.array(), body.offset(), body.length()), charset.newDecoder());
                 Writer out = new OutputStreamWriter(utf8, UTF_8)) {
             char[] some = new char[8192];
             for (int read = in.read(some); read >= 0; read = in.read(some)) {
                 out.write(some, 0, read);
                 if (utf8.size() > MAX_BYTES) {
-                    throw new Problem(413, "the body is over " + (MAX_BYTES >> 20) + " MiB in UTF-8; no event was taken");
+                    throw new Problem(
+                            413, "the body is over " + (MAX_BYTES >> 20) + " MiB in UTF-8; no event was taken");
                 }
             }
         }

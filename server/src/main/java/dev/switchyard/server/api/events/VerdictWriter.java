@@ -1,5 +1,4 @@
 package dev.switchyard.server.api.events;
-import dev.switchyard.transport.ByteBudget;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,6 +11,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.transport.ByteBudget;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
@@ -86,7 +86,7 @@ final class VerdictWriter {
      * @param room that of requests, where a reply counts until it is written: its sender may never read it
      */
     VerdictWriter(Texts texts, int count, SortedMap<Integer, String> problems, NodeMetrics metrics, ByteBudget room) {
- this.room = room;
+        this.room = room;
         this.texts = texts;
         this.count = count;
         this.problems = problems;
@@ -119,9 +119,9 @@ final class VerdictWriter {
         int heldBytes = out.array().length;
         room.takeAnyway(heldBytes);
         return new Response(status(counts, judged), Response.JSON, body, Map.of(), null, () -> {
- room.give(heldBytes);
- giveBack(out);
-});
+            room.give(heldBytes);
+            giveBack(out);
+        });
     }
 
     private Encoder borrow() {
