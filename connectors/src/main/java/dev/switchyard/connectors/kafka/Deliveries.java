@@ -75,9 +75,13 @@ final class Deliveries {
             warnOfRefusals(receipt);
             stall.end();
         }
-        if (!inFlight.isEmpty() && System.nanoTime() - inFlight.element().sentNs() > STALL.toNanos()) {
+        if (hasWaited(STALL)) {
             stall.note("no answer for " + STALL.toSeconds() + " s. The events stay in Kafka, and are growing late");
         }
+    }
+
+    boolean hasWaited(Duration time) {
+        return !inFlight.isEmpty() && System.nanoTime() - inFlight.element().sentNs() > time.toNanos();
     }
 
     boolean isEmpty() {

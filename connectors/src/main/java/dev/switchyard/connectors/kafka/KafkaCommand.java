@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +58,13 @@ public final class KafkaCommand implements Callable<Integer> {
     @Option(names = "--backfill", description = "Bill events that are too late, and never counted, as adjustments.")
     private boolean backfill;
 
+    @Option(
+            names = "--accept-gap",
+            paramLabel = "GAP",
+            split = ",",
+            description = "Go on past records that Kafka deleted unread, as the source named them: usage-0@50.")
+    private List<String> acceptedGaps = new ArrayList<>();
+
     @Mixin
     private Connection cluster = new Connection();
 
@@ -64,9 +72,12 @@ public final class KafkaCommand implements Callable<Integer> {
     private Output out = new Output();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
         KafkaSettings settings = new KafkaSettings(
-                topics, Objects.requireNonNullElse(deadLetterTopic, topics.get(0) + ".dead-letters"), properties());
+                topics,
+                Objects.requireNonNullElse(deadLetterTopic, topics.get(0) + ".dead-letters"),
+                properties(),
+                Set.copyOf(acceptedGaps));
         // Kafka's clients warn at every attempt to reconnect. The source says once what it waits for.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         // It logs an error each time that PollLimit ends a poll. Its real failures are also thrown.

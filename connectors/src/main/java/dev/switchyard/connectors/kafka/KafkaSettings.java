@@ -4,6 +4,7 @@ import dev.switchyard.cli.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * What to read and where to put what is refused.
  *
  * @param properties the operator's settings for Kafka's clients, {@code bootstrap.servers} among them
+ * @param acceptedGaps the {@linkplain Gap#name names} of gaps that the source may pass
  */
-public record KafkaSettings(List<String> topics, String deadLetterTopic, Map<String, String> properties) {
+public record KafkaSettings(
+        List<String> topics, String deadLetterTopic, Map<String, String> properties, Set<String> acceptedGaps) {
     private static final String RESET = "auto.offset.reset";
     /** Without these, an event could be lost, or an aborted one billed. */
     private static final Map<String, String> FIXED =
@@ -25,6 +28,7 @@ public record KafkaSettings(List<String> topics, String deadLetterTopic, Map<Str
         if (topics.contains(deadLetterTopic)) {
             throw Failure.wrongCall("the dead-letter topic cannot be one of the topics that are read");
         }
+        StartingOffsets.parse(properties.getOrDefault(RESET, "earliest"));
         FIXED.forEach((key, value) -> {
             if (!properties.getOrDefault(key, value).equalsIgnoreCase(value)) {
                 throw Failure.wrongCall("exact totals need " + key + "=" + value + ": remove that setting");
@@ -34,6 +38,10 @@ public record KafkaSettings(List<String> topics, String deadLetterTopic, Map<Str
 
     String group() {
         return properties.getOrDefault("group.id", "switchyard");
+    }
+
+    String bookmarkTopic() {
+        return deadLetterTopic + ".bookmarks";
     }
 
     /** Where a group starts in a topic that is new to it. Null for the oldest record. */
@@ -67,6 +75,28 @@ public record KafkaSettings(List<String> topics, String deadLetterTopic, Map<Str
 
     Properties forProducer() {
         return over(Map.of("delivery.timeout.ms", "" + Integer.MAX_VALUE, "max.block.ms", "" + Integer.MAX_VALUE));
+    }
+
+    Properties forBookmarkReader() {
+        Properties settings = over(Map.of());
+        settings.keySet().removeAll(Set.of("group.id", "group.instance.id", "group.protocol", "group.remote.assignor"));
+        settings.putAll(Map.of(RESET, "earliest", "allow.auto.create.topics", "false", "fetch.max.wait.ms", "10"));
+        return settings;
+    }
+
+    /** It writes from the poll loop, which must not wait long. */
+    Properties forBookmarkWriter() {
+        Properties settings = over(Map.of());
+        settings.putAll(Map.of(
+                "max.block.ms",
+                "10000",
+                "delivery.timeout.ms",
+                "10000",
+                "request.timeout.ms",
+                "5000",
+                "linger.ms",
+                "50"));
+        return settings;
     }
 
     Properties forAdmin() {

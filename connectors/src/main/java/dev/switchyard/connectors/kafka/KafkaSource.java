@@ -5,10 +5,14 @@ import dev.switchyard.connectors.Outage;
 import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Tally;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -16,13 +20,14 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,26 +42,42 @@ public final class KafkaSource {
     /** For each step of letting partitions go. Running out only means that the next owner sends some events again. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    private static final Duration BETWEEN_COMMITS = Duration.ofMillis(100);
+    private static final Duration BETWEEN_IDLE_CHECKS = Duration.ofSeconds(1);
+    private static final Duration BETWEEN_BOOKMARKS = Duration.ofMinutes(1);
+
+    private final KafkaSettings settings;
+    private final Topics topics;
     private final Consumer<byte[], byte[]> consumer;
     private final PollLimit limit = new PollLimit(Deliveries.MAX_BYTES / 4);
     private final Offsets offsets;
+    private final Places places;
     private final Deliveries deliveries;
     private final Outage outage = new Outage("Kafka to commit offsets");
+    private long checkedNs = System.nanoTime();
+    private long nextBookmarksNs = checkedNs;
+    /** While there are any, nothing more is read. What is in flight may be gone from Kafka too, so it settles first. */
+    private List<Gap> gaps = List.of();
 
-    private KafkaSource(KafkaSettings settings, Deliveries deliveries) {
+    private KafkaSource(KafkaSettings settings, Topics topics, Deliveries deliveries) {
+        this.settings = settings;
+        this.topics = topics;
         consumer = new KafkaConsumer<>(settings.forConsumer(), limit.forKeys(), limit);
         this.deliveries = deliveries;
         offsets = new Offsets(consumer);
+        places = new Places(consumer, offsets, settings);
     }
 
     /** Runs until told to stop, or until a failure that waiting cannot mend. */
-    public static Tally run(KafkaSettings settings, Sender sender, BooleanSupplier stop) throws InterruptedException {
+    public static Tally run(KafkaSettings settings, Sender sender, BooleanSupplier stop) {
         KafkaSource source = null;
-        try {
-            Topics.prepare(settings);
+        try (Admin admin = Admin.create(settings.forAdmin())) {
+            Topics topics = new Topics(admin, settings);
+            topics.prepare();
+            new StartingOffsets(admin, settings).bookmarkNewTopics();
             try (DeadLetters deadLetters = new DeadLetters(settings)) {
-                source = new KafkaSource(settings, new Deliveries(sender, deadLetters));
-                return source.consume(settings.topics(), stop);
+                source = new KafkaSource(settings, topics, new Deliveries(sender, deadLetters));
+                return source.consume(stop);
             }
         } catch (KafkaException | CompletionException e) {
             throw source == null
@@ -70,18 +91,23 @@ public final class KafkaSource {
         return error.getCause() == null ? String.valueOf(error.getMessage()) : describe(error.getCause());
     }
 
-    private Tally consume(List<String> topics, BooleanSupplier stop) {
+    private Tally consume(BooleanSupplier stop) {
         try {
-            consumer.subscribe(topics, new Handover());
-            while (!stop.getAsBoolean()) {
+            consumer.subscribe(settings.topics(), new Handover());
+            while (!stop.getAsBoolean() && (gaps.isEmpty() || !deliveries.isEmpty())) {
                 deliveries.settle(Duration.ZERO);
-                commit();
+                keepUp();
                 ConsumerRecords<byte[], byte[]> records = poll();
                 if (!records.nextOffsets().isEmpty()) {
                     deliveries.send(records, offsets.track(records));
                 }
             }
-            finishInFlight();
+            if (finishInFlight()) {
+                attempt(this::writeBookmarks);
+            }
+            if (!gaps.isEmpty()) {
+                throw Gap.failure(gaps);
+            }
             return deliveries.tally();
         } finally {
             offsets.forget(consumer.assignment());
@@ -89,72 +115,138 @@ public final class KafkaSource {
         }
     }
 
+    /** A consumer keeps its position in a topic that was made again, so the topics' ids are checked even when idle. */
+    private void keepUp() {
+        boolean busy = offsets.hasUncommitted() || !places.unplaced().isEmpty();
+        if (System.nanoTime() - checkedNs < (busy ? BETWEEN_COMMITS : BETWEEN_IDLE_CHECKS).toNanos()) {
+            return;
+        }
+        attempt(() -> {
+            offsets.commit(checkPlaces(), PATIENCE);
+            if (deliveries.hasWaited(PATIENCE)) {
+                topics.makeDeadLetters(); // If it was deleted, the producer waits for it for ever.
+            }
+            if (System.nanoTime() - nextBookmarksNs >= 0) {
+                writeBookmarks();
+            }
+        });
+        checkedNs = System.nanoTime();
+    }
+
+    private Map<String, Uuid> checkPlaces() {
+        Map<String, Uuid> ids = topics.ids(PATIENCE);
+        if (places.update(ids, PATIENCE)) {
+            nextBookmarksNs = System.nanoTime();
+        }
+        return ids;
+    }
+
+    private void writeBookmarks() {
+        nextBookmarksNs = System.nanoTime() + BETWEEN_BOOKMARKS.toNanos();
+        if (!offsets.partitions().isEmpty()) {
+            topics.makeBookmarks();
+            new Bookmarks(settings).write(offsets.settled());
+        }
+    }
+
     /** Polls even when it has no room, to stay in the group while the cluster is away. */
     private ConsumerRecords<byte[], byte[]> poll() {
-        if (deliveries.isFull()) {
+        if (deliveries.isFull() || !gaps.isEmpty()) {
             consumer.pause(consumer.assignment());
         } else {
-            consumer.resume(consumer.paused());
+            consumer.resume(consumer.paused().stream()
+                    .filter(offsets.partitions()::contains)
+                    .toList());
         }
         limit.startPoll();
         try {
             return consumer.poll(deliveries.isEmpty() ? IDLE_POLL : BUSY_POLL);
-        } catch (NoOffsetForPartitionException e) {
-            consumer.seekToBeginning(e.partitions());
         } catch (OffsetOutOfRangeException e) {
-            e.offsetOutOfRangePartitions().forEach((partition, offset) -> reposition(partition, offset, e));
+            attempt(() -> reposition(e)); // If this fails, the next fetch finds the same again.
+            return ConsumerRecords.empty();
         }
-        return ConsumerRecords.empty();
+    }
+
+    private void reposition(OffsetOutOfRangeException cause) {
+        if (cause instanceof LogTruncationException truncation) {
+            // The consumer finds a truncation only once, so this must need no call that can fail.
+            cause.offsetOutOfRangePartitions()
+                    .forEach((partition, offset) -> goBack(
+                            partition, offset, truncation.divergentOffsets().get(partition)));
+            return;
+        }
+        checkPlaces();
+        Map<TopicPartition, Long> oldest = consumer.beginningOffsets(offsets.partitions(), PATIENCE);
+        List<Gap> found = new ArrayList<>();
+        oldest.forEach((partition, first) -> {
+            long position = consumer.position(partition, PATIENCE);
+            if (position < first) {
+                found.add(new Gap(partition, position, first));
+            } else if (cause.offsetOutOfRangePartitions().getOrDefault(partition, -1L) == position) {
+                goBack(partition, position, new OffsetAndMetadata(first));
+            }
+        });
+        found.sort(Comparator.comparing(Gap::name));
+        if (!found.stream().map(Gap::name).allMatch(settings.acceptedGaps()::contains)) {
+            gaps = found;
+            return;
+        }
+        for (Gap gap : found) {
+            LOG.warn("Going on without {}, which Kafka deleted unread, as --accept-gap allows", gap);
+            seek(gap.partition(), new OffsetAndMetadata(gap.to()));
+        }
     }
 
     /** Where Kafka cannot say how much is the same, all is read again: the cluster drops what it has seen. */
-    private void reposition(TopicPartition partition, long offset, OffsetOutOfRangeException cause) {
-        OffsetAndMetadata divergence = cause instanceof LogTruncationException truncation
-                ? truncation.divergentOffsets().get(partition)
-                : null;
-        if (divergence != null) {
-            LOG.warn(
-                    "Kafka truncated {} from offset {} to {}. Going on from there",
-                    partition,
-                    offset,
-                    divergence.offset());
-            consumer.seek(partition, divergence);
-        } else {
-            LOG.error(
-                    "Kafka no longer has offset {} of {}. Records that it deleted unread were never counted."
-                            + " Going on from the oldest that it has",
-                    offset,
-                    partition);
+    private void goBack(TopicPartition partition, long offset, @Nullable OffsetAndMetadata divergence) {
+        LOG.warn(
+                "Kafka truncated {} before offset {}. Going on from {}",
+                partition,
+                offset,
+                divergence == null ? "its oldest record" : divergence.offset());
+        if (divergence == null) {
             consumer.seekToBeginning(List.of(partition));
+        } else {
+            seek(partition, divergence);
         }
     }
 
-    private void finishInFlight() {
-        deliveries.settle(PATIENCE);
-        commit();
+    private void seek(TopicPartition partition, OffsetAndMetadata offset) {
+        deliveries.send(ConsumerRecords.empty(), offsets.seek(partition, offset));
     }
 
-    /** While the group is rebalancing or its coordinator is away, the offsets wait for the next try. */
-    private void commit() {
+    /** Returns whether Kafka took the offsets. */
+    private boolean finishInFlight() {
+        deliveries.settle(PATIENCE);
+        return !offsets.hasUncommitted() || attempt(() -> offsets.commit(topics.ids(PATIENCE), PATIENCE));
+    }
+
+    /** While the group is rebalancing or a broker is away, the work waits for the next try. */
+    private boolean attempt(Runnable calls) {
         try {
-            offsets.commit(PATIENCE);
+            calls.run();
             outage.end();
+            return true;
         } catch (RebalanceInProgressException | CommitFailedException e) {
             LOG.debug("Not committed during a rebalance", e);
         } catch (RetriableException e) {
             outage.note(e.getMessage());
         }
+        return false;
     }
 
     private final class Handover implements ConsumerRebalanceListener {
+        /** Any position keeps the consumer from looking for one itself. The true one is set before the pause ends. */
         @Override
         public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+            consumer.pause(partitions);
+            partitions.forEach(partition -> consumer.seek(partition, Places.FIRST));
             LOG.info("Reading {} partitions", consumer.assignment().size());
         }
 
         @Override
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-            if (offsets.holdsAny()) {
+            if (!offsets.partitions().isEmpty()) {
                 finishInFlight();
             }
             offsets.forget(partitions);

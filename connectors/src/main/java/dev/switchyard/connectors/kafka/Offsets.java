@@ -4,54 +4,111 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
-/** For each assigned partition, the offset before which every record is settled. For the poll loop's thread. */
+/**
+ * For each partition that is being read, the offset before which every record is settled. An offset means something
+ * only with its leader epoch, by which a truncation shows, and its topic's id, by which a topic that was made again
+ * shows. So each commit carries both. For the poll loop's thread.
+ */
 final class Offsets {
-    private final Consumer<byte[], byte[]> consumer;
-    private final Map<TopicPartition, Mark> assigned = new HashMap<>();
+    private static final String TOPIC_ID = "topic_id=";
 
-    /** One for each assignment of a partition, so that a receipt from an earlier one moves nothing. */
+    private final Consumer<byte[], byte[]> consumer;
+    private final Map<TopicPartition, Mark> placed = new HashMap<>();
+
+    /** One for each placing of a partition, so that a receipt from an earlier one moves nothing. */
     private static final class Mark {
+        final Uuid topicId;
+        OffsetAndMetadata settled;
+
         @Nullable
-        OffsetAndMetadata uncommitted;
+        OffsetAndMetadata committed;
+
+        Mark(Uuid topicId, OffsetAndMetadata start) {
+            this.topicId = topicId;
+            settled = in(topicId, start);
+        }
     }
 
     Offsets(Consumer<byte[], byte[]> consumer) {
         this.consumer = consumer;
     }
 
-    /** Returns what to run once these records, and all before them, are settled. */
-    Runnable track(ConsumerRecords<byte[], byte[]> records) {
-        Map<Mark, OffsetAndMetadata> next = new HashMap<>();
-        records.nextOffsets()
-                .forEach((partition, offset) ->
-                        next.put(assigned.computeIfAbsent(partition, key -> new Mark()), offset));
-        return () -> next.forEach((mark, offset) -> mark.uncommitted = offset);
+    static OffsetAndMetadata in(Uuid topicId, OffsetAndMetadata offset) {
+        return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), TOPIC_ID + topicId);
     }
 
-    void commit(Duration timeout) {
+    /** An offset that an operator has set names no topic, and is taken at its word. */
+    static boolean isOfAnotherTopic(OffsetAndMetadata offset, Uuid topicId) {
+        return offset.metadata().startsWith(TOPIC_ID) && !offset.metadata().equals(TOPIC_ID + topicId);
+    }
+
+    /** Reads the partition from here on, whatever was read of it before. */
+    void place(TopicPartition partition, Uuid topicId, OffsetAndMetadata start) {
+        consumer.seek(partition, start);
+        placed.put(partition, new Mark(topicId, start));
+    }
+
+    /** Moves within a partition. Returns what to run once all that was read before is settled. */
+    Runnable seek(TopicPartition partition, OffsetAndMetadata offset) {
+        consumer.seek(partition, offset);
+        return settling(Map.of(partition, offset));
+    }
+
+    /** Returns what to run once these records, and all before them, are settled. */
+    Runnable track(ConsumerRecords<byte[], byte[]> records) {
+        Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(records.nextOffsets());
+        // A fetch that brought nothing gives the old offset again, but without its epoch.
+        next.entrySet()
+                .removeIf(each -> each.getValue().leaderEpoch().isEmpty()
+                        && records.records(each.getKey()).isEmpty());
+        return settling(next);
+    }
+
+    boolean hasUncommitted() {
+        return placed.values().stream().anyMatch(mark -> !mark.settled.equals(mark.committed));
+    }
+
+    /** @param topicIds as they are now. Nothing is committed for a topic that is missing or has another id. */
+    void commit(Map<String, Uuid> topicIds, Duration timeout) {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-        assigned.forEach((partition, mark) -> {
-            if (mark.uncommitted != null) {
-                offsets.put(partition, mark.uncommitted);
+        placed.forEach((partition, mark) -> {
+            if (!mark.settled.equals(mark.committed) && mark.topicId.equals(topicIds.get(partition.topic()))) {
+                offsets.put(partition, mark.settled);
             }
         });
         if (!offsets.isEmpty()) {
             consumer.commitSync(offsets, timeout);
-            assigned.values().forEach(mark -> mark.uncommitted = null);
+            placed.forEach((partition, mark) -> mark.committed = offsets.getOrDefault(partition, mark.committed));
         }
     }
 
-    boolean holdsAny() {
-        return !assigned.isEmpty();
+    Map<TopicPartition, OffsetAndMetadata> settled() {
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        placed.forEach((partition, mark) -> offsets.put(partition, mark.settled));
+        return offsets;
+    }
+
+    Set<TopicPartition> partitions() {
+        return Set.copyOf(placed.keySet());
     }
 
     void forget(Collection<TopicPartition> partitions) {
-        partitions.forEach(assigned::remove);
+        partitions.forEach(placed::remove);
+    }
+
+    private Runnable settling(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        Map<Mark, OffsetAndMetadata> next = new HashMap<>();
+        offsets.forEach((partition, offset) ->
+                Optional.ofNullable(placed.get(partition)).ifPresent(mark -> next.put(mark, offset)));
+        return () -> next.forEach((mark, offset) -> mark.settled = in(mark.topicId, offset));
     }
 }

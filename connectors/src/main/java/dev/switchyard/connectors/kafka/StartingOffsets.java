@@ -8,11 +8,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -21,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies {@code auto.offset.reset} once, when a group first meets a topic, by committing an offset for every partition.
+ * Applies {@code auto.offset.reset} once, when a group first meets a topic, by writing a bookmark for every partition.
  * A consumer would apply it whenever a partition has no offset, and so skip what came while no source ran.
  */
 final class StartingOffsets {
@@ -36,7 +37,7 @@ final class StartingOffsets {
         this.settings = settings;
     }
 
-    /** Null for the oldest record, where a partition without an offset starts anyway. */
+    /** Null for the oldest record. */
     static @Nullable OffsetSpec parse(String reset) {
         String policy = reset.toLowerCase(Locale.ROOT);
         try {
@@ -55,61 +56,49 @@ final class StartingOffsets {
         }
     }
 
-    void commitForNewTopics() throws InterruptedException {
-        OffsetSpec start = settings.start();
-        try {
-            Set<String> topics = start == null ? Set.of() : newTopics();
-            if (start != null && !topics.isEmpty()) {
-                commit(topics, start);
-            }
-        } catch (ExecutionException e) {
-            throw Failure.refused(
-                    "cannot set where group '%s' starts. To add a topic, stop the group's other sources first (%s)"
-                            .formatted(settings.group(), KafkaSource.describe(e)));
+    void bookmarkNewTopics() {
+        Bookmarks bookmarks = new Bookmarks(settings);
+        Set<String> topics = new HashSet<>(settings.topics());
+        bookmarks.read().keySet().forEach(partition -> topics.remove(partition.topic()));
+        if (topics.isEmpty()) {
+            return;
         }
+        Map<TopicPartition, OffsetAndMetadata> committed =
+                Replies.await(admin.listConsumerGroupOffsets(settings.group()).partitionsToOffsetAndMetadata());
+        Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
+        for (TopicDescription topic :
+                Replies.await(admin.describeTopics(topics).allTopicNames()).values()) {
+            starts(topic, committed).forEach((partition, at) -> starts.put(partition, Offsets.in(topic.topicId(), at)));
+        }
+        bookmarks.write(starts);
     }
 
-    private void commit(Set<String> topics, OffsetSpec start) throws InterruptedException, ExecutionException {
+    private Map<TopicPartition, OffsetAndMetadata> starts(
+            TopicDescription topic, Map<TopicPartition, OffsetAndMetadata> committed) {
         Set<TopicPartition> partitions = new HashSet<>();
-        admin.describeTopics(topics)
-                .allTopicNames()
-                .get()
-                .forEach((topic, about) -> about.partitions()
-                        .forEach(part -> partitions.add(new TopicPartition(topic, part.partition()))));
+        topic.partitions().forEach(part -> partitions.add(new TopicPartition(topic.name(), part.partition())));
+        OffsetSpec start = settings.start();
+        if (start == null || partitions.stream().anyMatch(partition -> committed.get(partition) != null)) {
+            Map<TopicPartition, OffsetAndMetadata> offsets = find(partitions, OffsetSpec.earliest());
+            offsets.replaceAll((partition, oldest) ->
+                    Objects.requireNonNullElse(committed.get(partition), new OffsetAndMetadata(oldest.offset())));
+            return offsets;
+        }
+        LOG.info("Group {} is new to {}, and skips history as auto.offset.reset says", settings.group(), topic.name());
         // The ends stand where no record is new enough for a duration. Read later, they could pass one that is.
         Map<TopicPartition, OffsetAndMetadata> offsets = find(partitions, OffsetSpec.latest());
         if (!(start instanceof OffsetSpec.LatestSpec)) {
             offsets.putAll(find(partitions, start));
         }
-        try {
-            admin.alterConsumerGroupOffsets(settings.group(), offsets).all().get();
-            LOG.info("Group {} is new to {}, and skips history as auto.offset.reset says", settings.group(), topics);
-        } catch (ExecutionException e) {
-            // Kafka refuses once the group has a member: perhaps a copy that started with this one, and did the same.
-            if (!newTopics().isEmpty()) {
-                throw e;
-            }
-        }
+        return offsets;
     }
 
-    private Set<String> newTopics() throws InterruptedException, ExecutionException {
-        Set<String> topics = new HashSet<>(settings.topics());
-        admin.listConsumerGroupOffsets(settings.group())
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .keySet()
-                .forEach(partition -> topics.remove(partition.topic()));
-        return topics;
-    }
-
-    private Map<TopicPartition, OffsetAndMetadata> find(Set<TopicPartition> partitions, OffsetSpec spec)
-            throws InterruptedException, ExecutionException {
+    private Map<TopicPartition, OffsetAndMetadata> find(Set<TopicPartition> partitions, OffsetSpec spec) {
         Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
         partitions.forEach(partition -> asked.put(partition, spec));
         Map<TopicPartition, OffsetAndMetadata> found = new HashMap<>();
-        admin.listOffsets(asked, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-                .all()
-                .get()
+        Replies.await(admin.listOffsets(asked, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                        .all())
                 .forEach((partition, at) -> {
                     if (at.offset() >= 0) {
                         found.put(partition, new OffsetAndMetadata(at.offset(), at.leaderEpoch(), ""));

@@ -1,53 +1,90 @@
 package dev.switchyard.connectors.kafka;
 
 import dev.switchyard.cli.Failure;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** The checks before a source starts. Kafka's clients would wait for ever on a wrong address or a misspelt topic. */
-final class Topics {
-    private Topics() {}
+/** Looks at the topics that are read, and makes those that the source writes. */
+record Topics(Admin admin, KafkaSettings settings) {
+    /** A segment is compacted only once it is closed. */
+    private static final Map<String, String> COMPACTED = Map.of(
+            TopicConfig.CLEANUP_POLICY_CONFIG,
+            TopicConfig.CLEANUP_POLICY_COMPACT,
+            TopicConfig.SEGMENT_MS_CONFIG,
+            "" + Duration.ofDays(1).toMillis());
 
-    /** Makes the dead-letter topic, with the brokers' defaults, if it is missing, and places a new group. */
-    static void prepare(KafkaSettings settings) throws InterruptedException {
-        try (Admin admin = Admin.create(settings.forAdmin())) {
-            Set<String> existing = list(admin, settings);
-            for (String topic : settings.topics()) {
-                if (!existing.contains(topic)) {
-                    throw Failure.refused("Kafka has no topic '" + topic + "' that this user may see");
-                }
-            }
-            if (!existing.contains(settings.deadLetterTopic())) {
-                create(admin, settings.deadLetterTopic());
-            }
-            new StartingOffsets(admin, settings).commitForNewTopics();
-        }
-    }
-
-    private static Set<String> list(Admin admin, KafkaSettings settings) throws InterruptedException {
+    /** The checks before a source starts. Kafka's clients would wait for ever on a wrong address or a misspelt topic. */
+    void prepare() {
+        Set<String> existing;
         try {
-            return admin.listTopics().names().get();
-        } catch (ExecutionException e) {
+            existing = list();
+        } catch (KafkaException e) {
             throw Failure.refused("cannot reach Kafka at %s; check the address and the security settings (%s)"
                     .formatted(settings.properties().get("bootstrap.servers"), KafkaSource.describe(e)));
         }
+        for (String topic : settings.topics()) {
+            if (!existing.contains(topic)) {
+                throw Failure.refused("Kafka has no topic '" + topic + "' that this user may see");
+            }
+        }
+        makeDeadLetters();
+        makeBookmarks();
     }
 
-    private static void create(Admin admin, String topic) throws InterruptedException {
+    /** With the brokers' defaults, if it is missing. */
+    void makeDeadLetters() {
+        make("the dead-letter topic", new NewTopic(settings.deadLetterTopic(), Optional.empty(), Optional.empty()));
+    }
+
+    void makeBookmarks() {
+        make(
+                "the compacted topic",
+                new NewTopic(settings.bookmarkTopic(), Optional.of(1), Optional.empty()).configs(COMPACTED));
+    }
+
+    /** The ids of the topics that are read, but for those that are missing now. */
+    Map<String, Uuid> ids(Duration timeout) {
+        Map<String, Uuid> ids = new HashMap<>();
+        admin.describeTopics(settings.topics(), new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
+                .topicNameValues()
+                .forEach((topic, about) -> {
+                    try {
+                        ids.put(topic, Replies.await(about).topicId());
+                    } catch (UnknownTopicOrPartitionException e) {
+                        // The other topics go on, and this one is read from its start if it comes back.
+                    }
+                });
+        return ids;
+    }
+
+    private Set<String> list() {
+        return Replies.await(admin.listTopics().names());
+    }
+
+    private void make(String what, NewTopic topic) {
         try {
-            admin.createTopics(List.of(new NewTopic(topic, Optional.empty(), Optional.empty())))
-                    .all()
-                    .get();
-        } catch (ExecutionException e) {
-            if (!(e.getCause() instanceof TopicExistsException)) {
-                throw Failure.refused(
-                        "cannot create the dead-letter topic '" + topic + "': " + KafkaSource.describe(e));
+            if (!list().contains(topic.name())) {
+                Replies.await(admin.createTopics(List.of(topic)).all());
             }
+        } catch (RetriableException e) {
+            throw e;
+        } catch (TopicExistsException e) {
+            // Another copy was first.
+        } catch (KafkaException e) {
+            throw Failure.refused("cannot create " + what + " '" + topic.name() + "': " + KafkaSource.describe(e));
         }
     }
 }

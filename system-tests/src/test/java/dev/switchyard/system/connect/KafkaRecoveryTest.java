@@ -13,7 +13,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -96,6 +98,77 @@ class KafkaRecoveryTest {
     }
 
     @Test
+    void aQuietPartitionKeepsItsLeaderEpochThroughARestart() throws Exception {
+        broker.createTopic("quiet", 2, Map.of());
+        produce("quiet", 0, 5);
+        for (int settled : List.of(10, 15)) {
+            produce("quiet", 1, 5);
+            Process source = source("quiet", "");
+            TestCluster.await("every record is settled", () -> broker.settled("quiet") == settled);
+            stop(source);
+        }
+
+        assertThat(broker.committed("quiet"))
+                .hasSize(2)
+                .allMatch(offset -> offset.leaderEpoch().isPresent());
+    }
+
+    @Test
+    void topicsThatAreDeletedUnderTheSourceCostNoRecord() throws Exception {
+        broker.createTopic("again", 1, Map.of());
+        produce("again", 0, 5);
+        Process source = source("again", "session.timeout.ms=60000");
+        TestCluster.await("every record is settled", () -> broker.settled("again") == 5);
+
+        CHILDREN.signal(source, "STOP");
+        broker.admin()
+                .deleteTopics(List.of("again", "again.dead-letters"))
+                .all()
+                .get();
+        broker.createTopic("again", 1, Map.of());
+        produce("again", 0, 20);
+        CHILDREN.signal(source, "CONT");
+        TestCluster.await("the new records are settled", () -> broker.settled("again") == 20);
+        assertThat(Events.totals(CLUSTER, "again", time)).containsExactly("calls 25 25");
+
+        try (var producer = broker.producer(Map.of())) {
+            producer.send(new ProducerRecord<>("again", "no event".getBytes(UTF_8)));
+        }
+        TestCluster.await("the invalid record is settled", () -> broker.settled("again") == 21);
+        assertThat(stop(source)).contains("again-0 was deleted and made again");
+        assertThat(broker.read("again.dead-letters")).hasSize(1);
+    }
+
+    @Test
+    void aGroupThatTheBrokersForgotKeepsItsBacklogAndStopsAtAGapUntilThatIsAccepted() throws Exception {
+        String latest = "auto.offset.reset=latest";
+        broker.createTopic("gap", 1, Map.of());
+        produce("gap", 0, 3);
+        Process first = source("gap", latest);
+        TestCluster.await("history is skipped", () -> broker.settled("gap") == 3);
+        produce("gap", 0, 5);
+        TestCluster.await("every record is settled", () -> broker.settled("gap") == 8);
+        stop(first);
+
+        broker.admin().deleteConsumerGroups(List.of("gap")).all().get();
+        produce("gap", 0, 30);
+        broker.admin()
+                .deleteRecords(Map.of(new TopicPartition("gap", 0), RecordsToDelete.beforeOffset(18)))
+                .all()
+                .get();
+        Process second = source("gap", latest);
+        TestCluster.await("it stops or goes on", () -> !second.isAlive() || broker.settled("gap") == 38);
+        assertThat(CHILDREN.output(second)).contains("offsets 8 to 17 of gap-0", "--accept-gap gap-0@8");
+        assertThat(second.waitFor()).isEqualTo(1);
+        assertThat(broker.settled("gap")).isEqualTo(8);
+
+        Process third = source("gap", latest, "--accept-gap=gap-0@8");
+        TestCluster.await("the rest is settled", () -> broker.settled("gap") == 38);
+        stop(third);
+        assertThat(Events.totals(CLUSTER, "gap", time)).containsExactly("calls 25 25");
+    }
+
+    @Test
     void aCompressedBacklogOfThreeTimesTheHeapIsCounted() throws Exception {
         broker.createTopic("packed", 2, Map.of());
         String padded = "1,\"note\":\"" + "x".repeat(20_000) + "\"";
@@ -122,9 +195,9 @@ class KafkaRecoveryTest {
         }
     }
 
-    private Process source(String topic, String properties) throws IOException {
+    private Process source(String topic, String properties, String... more) throws IOException {
         Path config = Files.writeString(dir.resolve("source.properties"), properties);
-        return CHILDREN.start(Children.javaCommand(
+        List<String> command = Children.javaCommand(
                 List.of("-Xmx128m"),
                 Switchyard.class.getName(),
                 "source",
@@ -133,7 +206,9 @@ class KafkaRecoveryTest {
                 "--brokers=" + broker.address(),
                 "--config=" + config,
                 "--topic=" + topic,
-                "--group=" + topic));
+                "--group=" + topic);
+        command.addAll(List.of(more));
+        return CHILDREN.start(command);
     }
 
     private static String stop(Process source) throws InterruptedException {

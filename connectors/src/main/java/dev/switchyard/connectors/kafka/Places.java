@@ -1,0 +1,77 @@
+package dev.switchyard.connectors.kafka;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides where each assigned partition is read from. A partition that the group has not read yet starts at offset 0
+ * and not at its oldest record, so that whatever was deleted from it shows as a gap. For the poll loop's thread.
+ */
+record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, KafkaSettings settings) {
+    static final OffsetAndMetadata FIRST = new OffsetAndMetadata(0);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Places.class);
+
+    /** These stay paused. */
+    Set<TopicPartition> unplaced() {
+        Set<TopicPartition> partitions = new HashSet<>(consumer.assignment());
+        partitions.removeAll(offsets.partitions());
+        return partitions;
+    }
+
+    /** Places new partitions, and those whose topic was made again. Returns whether there were any. */
+    boolean update(Map<String, Uuid> topicIds, Duration timeout) {
+        Map<TopicPartition, OffsetAndMetadata> before = offsets.settled();
+        before.forEach((partition, offset) -> {
+            Uuid id = topicIds.get(partition.topic());
+            if (id != null && Offsets.isOfAnotherTopic(offset, id)) {
+                place(partition, id, offset);
+            }
+        });
+        Set<TopicPartition> fresh = unplaced();
+        fresh.removeIf(partition -> !topicIds.containsKey(partition.topic()));
+        if (!fresh.isEmpty()) {
+            placeNew(fresh, topicIds, timeout);
+        }
+        return !before.equals(offsets.settled());
+    }
+
+    private void placeNew(Set<TopicPartition> partitions, Map<String, Uuid> topicIds, Duration timeout) {
+        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(partitions, timeout);
+        boolean allKnown = partitions.stream().allMatch(partition -> committed.get(partition) != null);
+        Map<TopicPartition, OffsetAndMetadata> bookmarks = allKnown ? Map.of() : new Bookmarks(settings).read();
+        // Deleting a group is a way to have it read everything again, unless it is set to skip history.
+        Map<TopicPartition, Long> oldest =
+                allKnown || settings.start() != null ? Map.of() : consumer.beginningOffsets(partitions, timeout);
+        for (TopicPartition partition : partitions) {
+            OffsetAndMetadata start = committed.get(partition);
+            if (start == null) {
+                start = bookmarks.getOrDefault(partition, FIRST);
+                long from = oldest.getOrDefault(partition, Long.MAX_VALUE);
+                if (from < start.offset()) {
+                    start = new OffsetAndMetadata(from, start.metadata());
+                }
+            }
+            place(partition, topicIds.getOrDefault(partition.topic(), Uuid.ZERO_UUID), start);
+        }
+    }
+
+    private void place(TopicPartition partition, Uuid topicId, OffsetAndMetadata start) {
+        boolean madeAgain = Offsets.isOfAnotherTopic(start, topicId);
+        if (madeAgain) {
+            LOG.warn(
+                    "{} was deleted and made again, and is read from its start. Records of the old one that had not"
+                            + " been read are gone",
+                    partition);
+        }
+        offsets.place(partition, topicId, madeAgain ? FIRST : start);
+    }
+}
