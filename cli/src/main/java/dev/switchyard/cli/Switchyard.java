@@ -70,6 +70,11 @@ public final class Switchyard {
     public static int run(PrintWriter stdout, PrintWriter stderr, String... args) {
         // Read from the arguments, because a call that does not parse must answer in JSON too.
         Switchyard root = new Switchyard(stdout, stderr, List.of(args).contains(Output.JSON_OPTION));
+        if (areGarbled(System.getProperty("sun.jnu.encoding", UTF_8.name()), args)) {
+            return root.report(
+                    Failure.WRONG_CALL,
+                    "an argument has characters that the locale lacks: set LC_ALL to an installed UTF-8 locale");
+        }
         CommandLine commands = new CommandLine(root);
         subcommands(args).forEach(commands::addSubcommand);
         commands.getCommandSpec().usageMessage().footer(EXIT_CODES);
@@ -82,9 +87,16 @@ public final class Switchyard {
                 .setParameterExceptionHandler((problem, unused) -> root.wrongCall(problem))
                 .setExecutionExceptionHandler((problem, command, parsed) -> root.failed(problem))
                 .execute(args);
-        stdout.flush();
+        if (stdout.checkError() && exitCode == 0) {
+            exitCode = root.report(Failure.UNKNOWN, "standard output could not be written, and is incomplete");
+        }
         stderr.flush();
         return exitCode;
+    }
+
+    /** The JVM replaces what it cannot decode, which makes a valid name of a tenant that has no usage. */
+    static boolean areGarbled(String encoding, String... args) {
+        return !encoding.equals(UTF_8.name()) && String.join("", args).contains("\uFFFD");
     }
 
     /** Only the one that is called, if it exists: reading the options of them all slows every start. */

@@ -9,9 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs an installation's real launcher with a JVM that prints its arguments, and ends when its input does. */
 class NodeLauncherTest {
@@ -77,6 +80,19 @@ class NodeLauncherTest {
         assertThat(run()).contains(file);
         Files.writeString(temp.resolve("jdk/release"), "JAVA_VERSION=\"25\"\n");
         assertThat(run()).doesNotContain(file);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"C, C", "xx_XX.UTF-8, C", "C.UTF-8, xx_XX.UTF-8"})
+    void javaGetsALocaleThatIsInstalledAndHasEveryCharacter(String lang, String time) throws Exception {
+        Files.writeString(temp.resolve("jdk/bin/java"), "#!/bin/sh\nlocale charmap 2>&1\n");
+        ProcessBuilder builder =
+                new ProcessBuilder(home.resolve("bin/switchyard").toString(), "export");
+        builder.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+        builder.environment()
+                .putAll(Map.of("JAVA_HOME", temp.resolve("jdk").toString(), "LANG", lang, "LC_TIME", time));
+
+        assertThat(arguments(builder.start())).containsExactly("UTF-8");
     }
 
     private List<String> run() throws Exception {

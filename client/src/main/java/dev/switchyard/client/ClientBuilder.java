@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class ClientBuilder {
     private String token = "";
 
     private @Nullable Path caFile;
+    private boolean https;
 
     private long memoryBytes = defaultMemoryBytes(Runtime.getRuntime().maxMemory());
     private Duration giveUpAfter = Duration.ofMinutes(5);
@@ -50,6 +52,7 @@ public final class ClientBuilder {
     /** Adds a node by its HTTP URL or its HTTP {@code host:port}. One live node is enough to find the others. */
     public ClientBuilder url(String url) {
         addresses.add(Bootstrap.clientAddress(url));
+        https |= url.strip().toLowerCase(Locale.ROOT).startsWith("https:");
         return this;
     }
 
@@ -70,7 +73,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** The cluster's {@code ca.pem}; null for a cluster without TLS. */
+    /** The cluster's {@code ca.pem}. With null, an {@code https} URL is checked against the JVM's trust store. */
     public ClientBuilder ca(@Nullable Path pemFile) {
         caFile = pemFile;
         return this;
@@ -123,7 +126,7 @@ public final class ClientBuilder {
         if (addresses.isEmpty() || token.isEmpty()) {
             throw new IllegalStateException("give the client a node's URL and a token");
         }
-        SslContext tls = caFile == null ? null : Tls.client(caFile);
+        SslContext tls = https || caFile != null ? Tls.client(caFile) : null;
         Network network = new Network(NETWORK_THREADS);
         Rpc rpc = new RpcClient(network.loops(), token, tls);
         List<String> seeds = List.copyOf(addresses);
@@ -148,7 +151,7 @@ public final class ClientBuilder {
             if (!waitForStalledLogs) {
                 router.shedStalledWhen(budget::isAwaited);
             }
-            return new RoutingClient(router, budget, disconnect);
+            return new RoutingClient(router, budget, giveUpAfter, disconnect);
         } catch (RuntimeException e) {
             disconnect.run();
             throw e;

@@ -12,7 +12,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +26,20 @@ final class RoutingClient implements SwitchyardClient {
     private final MemoryBudget budget;
     private final Runnable disconnect;
     private final Set<CompletableFuture<?>> pending = ConcurrentHashMap.newKeySet();
-    private final AtomicBoolean closed = new AtomicBoolean();
     private final ExecutorService callbacks;
+    private final long giveUpAfterNanos;
     private volatile @Nullable Thread callbackThread;
+    /** Only callbacks may still send. */
+    private volatile boolean closing;
+    /** What they send is unknown at once. */
+    private volatile boolean givenUp;
+    /** Whether the running callback is of such a send. It may not send, or one that resends would never end. */
+    private volatile boolean inLastCallback;
 
-    RoutingClient(EventRouter router, MemoryBudget budget, Runnable disconnect) {
+    private boolean disconnected;
+
+    RoutingClient(EventRouter router, MemoryBudget budget, Duration giveUpAfter, Runnable disconnect) {
+        giveUpAfterNanos = TimeUnit.NANOSECONDS.convert(giveUpAfter);
         this.router = router;
         this.disconnect = disconnect;
         this.budget = budget;
@@ -56,7 +64,8 @@ final class RoutingClient implements SwitchyardClient {
 
     @SuppressWarnings("CollectionUndefinedEquality") // A future equals only itself, which is what is wanted.
     private <T> CompletableFuture<T> send(EventBatch batch, Function<BatchResult, T> view) throws InterruptedException {
-        if (closed.get()) {
+        boolean last = givenUp;
+        if (inCallback() ? inLastCallback : closing) {
             throw new IllegalStateException("the client is closed");
         }
         long bytes = BYTES_PER_SEND + batch.sizeInBytes() + (long) BYTES_PER_EVENT * batch.size();
@@ -67,6 +76,7 @@ final class RoutingClient implements SwitchyardClient {
                 .thenAcceptAsync(
                         verdicts -> {
                             budget.release(taken);
+                            inLastCallback = last;
                             result.complete(view.apply(verdicts));
                         },
                         callbacks);
@@ -77,6 +87,7 @@ final class RoutingClient implements SwitchyardClient {
 
     @Override
     public void flush() throws InterruptedException {
+        requireOutsideCallback();
         await(Long.MAX_VALUE);
     }
 
@@ -87,26 +98,45 @@ final class RoutingClient implements SwitchyardClient {
 
     @Override
     public void close(Duration patience) {
-        closeWithin(TimeUnit.NANOSECONDS.convert(patience));
+        closeWithin(Math.max(0, TimeUnit.NANOSECONDS.convert(patience)));
     }
 
+    /** Any number of threads may close at once. Each waits for the results, and the least patient ends the wait. */
     private void closeWithin(long patienceNanos) {
         requireOutsideCallback();
-        if (closed.getAndSet(true)) {
-            return;
-        }
+        closing = true;
         try {
+            long beganNs = System.nanoTime();
             await(patienceNanos);
+            awaitCallbacksSends(Math.min(giveUpAfterNanos, patienceNanos - (System.nanoTime() - beganNs)));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        givenUp = true;
         router.close();
-        allPending().join();
-        disconnect.run();
+        while (!pending.isEmpty()) {
+            allPending().join();
+        }
+        disconnectOnce();
+    }
+
+    /** They share one limit, since a callback may send again whenever its event is unknown. */
+    private void awaitCallbacksSends(long patienceNanos) throws InterruptedException {
+        long beganNs = System.nanoTime();
+        for (long left = patienceNanos; left > 0 && !pending.isEmpty(); ) {
+            await(left);
+            left = patienceNanos - (System.nanoTime() - beganNs);
+        }
+    }
+
+    private synchronized void disconnectOnce() {
+        if (!disconnected) {
+            disconnected = true;
+            disconnect.run();
+        }
     }
 
     private void await(long patienceNanos) throws InterruptedException {
-        requireOutsideCallback();
         CountDownLatch done = new CountDownLatch(1);
         allPending().thenRun(done::countDown);
         boolean unused = done.await(patienceNanos, TimeUnit.NANOSECONDS);

@@ -21,7 +21,10 @@ public interface SwitchyardClient extends AutoCloseable {
     /** Waits until every event sent before this call has its result. */
     void flush() throws InterruptedException;
 
-    /** Flushes, then disconnects. If the thread is interrupted, whatever has no verdict yet gets {@code UNKNOWN}. */
+    /**
+     * Flushes, waits for what callbacks send meanwhile, then disconnects. Every thread that calls it waits. If one is
+     * interrupted, whatever has no verdict yet gets {@code UNKNOWN}.
+     */
     @Override
     void close();
 

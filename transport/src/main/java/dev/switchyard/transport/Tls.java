@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TLS contexts from a folder that holds {@code ca.pem}, {@code node.pem} and {@code node.key} (PKCS#8). A node's own use
@@ -32,9 +33,9 @@ public record Tls(Path folder) {
         return client(folder.resolve("ca.pem"));
     }
 
-    /** For a client that trusts the authority in this file. */
-    public static SslContext client(Path authority) {
-        return build(verifying(authority.toFile()));
+    /** For a client that trusts the authority in this file, or with null those that the JVM trusts. */
+    public static SslContext client(@Nullable Path authority) {
+        return build(verifying(authority == null ? null : authority.toFile()));
     }
 
     /** For a client that shows the node's certificate. */
@@ -56,7 +57,7 @@ public record Tls(Path folder) {
         }
     }
 
-    private static SslContextBuilder verifying(File authority) {
+    private static SslContextBuilder verifying(@Nullable File authority) {
         return SslContextBuilder.forClient().trustManager(authority).endpointIdentificationAlgorithm("HTTPS");
     }
 

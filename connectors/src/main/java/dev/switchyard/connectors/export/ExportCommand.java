@@ -9,15 +9,17 @@ import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Text;
 import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
+import dev.switchyard.raft.Disk;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -152,15 +154,20 @@ public final class ExportCommand implements Subcommand {
         draft.toFile().deleteOnExit();
         Export.Summary summary;
         try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-                Writer writer = new BufferedWriter(
-                        Channels.newWriter(channel, UTF_8.newEncoder(), BUFFER_CHARS), BUFFER_CHARS)) {
+                Writer writer = writerTo(channel)) {
             summary = export.writeAndFlush(writer);
             channel.force(true);
         } catch (NoSuchFileException e) {
             throw Failure.wrongCall("no such folder: " + target.getParent());
         }
-        Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+        Disk.rename(draft, target.toAbsolutePath());
         return summary;
+    }
+
+    /** Java 17's {@code Channels.newWriter} drops the rest of a short write, which is how a disk first shows that it is full. */
+    static Writer writerTo(WritableByteChannel channel) {
+        return new BufferedWriter(
+                new OutputStreamWriter(Channels.newOutputStream(channel), UTF_8.newEncoder()), BUFFER_CHARS);
     }
 
     private static String describe(Export.Summary summary) {

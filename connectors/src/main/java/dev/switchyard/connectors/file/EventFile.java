@@ -4,16 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.server.ingest.GzipMembers;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The events of a file or a pipe, plain or gzipped, a chunk at a time. */
-final class EventFile {
+final class EventFile implements Closeable {
     private static final int CHUNK_BYTES = 256 * 1024;
     private static final byte[] GZIP_MARK = {0x1f, (byte) 0x8b};
     private static final byte[] UTF_8_MARK = "\uFEFF".getBytes(UTF_8);
@@ -25,10 +27,12 @@ final class EventFile {
     private final InputStream text;
     private boolean begun;
     private boolean ended;
+    private boolean failed;
 
-    EventFile(InputStream source) throws IOException {
+    /** @param file what the source reads, if that can be read twice */
+    EventFile(InputStream source, @Nullable Path file) throws IOException {
         InputStream raw = new BufferedInputStream(source);
-        text = startsWith(raw, GZIP_MARK) ? new BufferedInputStream(new GzipMembers(raw)) : raw;
+        text = startsWith(raw, GZIP_MARK) ? new BufferedInputStream(CheckedGzip.open(raw, file)) : raw;
     }
 
     private void passByteOrderMark() throws IOException {
@@ -44,6 +48,15 @@ final class EventFile {
         return !ended;
     }
 
+    boolean wasReadToEnd() {
+        return ended && !failed;
+    }
+
+    @Override
+    public void close() throws IOException {
+        text.close();
+    }
+
     /** Waits for some input, but not for a whole chunk. A failure to read is the last piece. */
     List<EventSplitter.Piece> next() {
         try {
@@ -53,9 +66,10 @@ final class EventFile {
             }
             int length = text.read(buffer);
             ended = length < 0;
-            return ended ? splitter.finish() : splitter.feed(Bytes.of(Arrays.copyOf(buffer, length)));
+            return ended ? splitter.finish() : splitter.feed(new Bytes(buffer, 0, length));
         } catch (IOException e) {
             ended = true;
+            failed = true;
             String problem =
                     "the input cannot be read from here on: " + Objects.toString(e.getMessage(), "it ends early");
             return List.of(new EventSplitter.Piece(splitter.line(), Bytes.EMPTY, problem));

@@ -1,17 +1,22 @@
 package dev.switchyard.connectors.file;
 
+import com.fasterxml.jackson.core.JsonParser;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Json;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a stream of JSON into its events by quotes and brackets alone, and notes the line on which each starts. It takes
- * JSON Lines, arrays and objects that span lines. A broken line costs no other line its event.
+ * JSON Lines, arrays and objects that span lines. A broken line costs no other line its event. An object that
+ * lacks its end swallows the lines after it, so once it proves broken, they are read again.
  */
 final class EventSplitter {
     static final int MAX_EVENT_BYTES = 1 << 20;
+    private static final long NONE = -1;
 
     /** Either an event's text, which may not be valid, or a problem. */
     record Piece(long line, Bytes text, @Nullable String problem) {}
@@ -23,42 +28,54 @@ final class EventSplitter {
         IN_STRAY
     }
 
-    /** The start of a piece that earlier chunks left unfinished. */
-    private Encoder carried = new Encoder();
-
     private List<Piece> pieces = new ArrayList<>();
+    /** What earlier chunks left unfinished, and then the newest. */
     private byte[] chunk = {};
+
+    private int at;
     private Place place = Place.BETWEEN;
     private long line = 1;
+    private long lineStart;
+    /** The column of the line's first character that is not blank, or NONE before it. */
+    private long indent = NONE;
+    /** Whether the line has had only what may stand before an event. */
+    private boolean atLineStart = true;
+
     private long pieceLine;
-    private int pieceStart;
+    private long pieceColumn;
+    /** Negative once the start of a piece that is too long has been dropped. */
+    private long pieceStart;
+
     private int openArrays;
     private int depth;
+    private int listsInPiece;
     private boolean quoted;
     private boolean escaped;
-    private boolean atLineStart;
     private boolean valueExpected;
-    /** Whether the object has a second line that does not start an object, as no line of JSON Lines has. */
+    /** Whether the object has a later line that does not start an object, as no line of JSON Lines has. */
     private boolean spansLines;
+    /** The first place in the object at which the next event may have begun instead. */
+    private @Nullable Restart restart;
 
-    /** Returns the pieces that end in this chunk. They may refer to it. */
+    private record Restart(long offsetInPiece, long line, long column) {}
+
+    /** Returns the pieces that end in these bytes, which it copies. */
     List<Piece> feed(Bytes bytes) {
-        chunk = bytes.array();
-        pieceStart = bytes.offset();
-        int end = bytes.end();
-        for (int at = skipText(pieceStart, end); at < end; at = skipText(at + 1, end)) {
-            step(at);
-        }
-        if (place != Place.BETWEEN) {
-            carry(end);
-        }
+        int dropped = firstNeeded();
+        byte[] joined = Arrays.copyOfRange(chunk, dropped, chunk.length + bytes.length());
+        at = chunk.length - dropped;
+        System.arraycopy(bytes.array(), bytes.offset(), joined, at, bytes.length());
+        chunk = joined;
+        pieceStart -= dropped;
+        lineStart -= dropped;
+        scan();
         return takePieces();
     }
 
     List<Piece> finish() {
-        pieceStart = 0;
-        if (place != Place.BETWEEN) {
-            endPiece(0);
+        while (place != Place.BETWEEN) {
+            endBroken();
+            scan();
         }
         if (openArrays > 0) {
             pieces.add(new Piece(line, Bytes.EMPTY, "the input ends before the array's closing ]; is it cut short?"));
@@ -70,40 +87,77 @@ final class EventSplitter {
         return line;
     }
 
-    /** Most bytes are inside strings, and change nothing. */
-    private int skipText(int from, int end) {
-        int at = from;
-        if (quoted && !escaped) {
-            while (at < end && chunk[at] != '"' && chunk[at] != '\\' && chunk[at] != '\n') {
-                at++;
-            }
-        }
-        return at;
+    private int firstNeeded() {
+        return place == Place.BETWEEN || at - pieceStart > MAX_EVENT_BYTES ? at : (int) pieceStart;
     }
 
-    private void step(int at) {
-        byte b = chunk[at];
-        if (b == '\n') {
-            if (quoted || place == Place.IN_STRAY) {
-                endPiece(at);
+    private void scan() {
+        while (true) {
+            skipText();
+            if (restart != null && at - pieceStart > MAX_EVENT_BYTES) {
+                endBroken();
+            } else if (at < chunk.length) {
+                step();
+            } else {
+                return;
             }
+        }
+    }
+
+    /** Most bytes are inside strings, and change nothing. */
+    private void skipText() {
+        if (quoted && !escaped) {
+            int next = at;
+            while (next < chunk.length && chunk[next] != '"' && chunk[next] != '\\' && chunk[next] != '\n') {
+                next++;
+            }
+            at = next;
+        }
+    }
+
+    /** Takes one byte, or ends a broken piece and goes back to where the next may begin. */
+    private void step() {
+        byte b = chunk[at];
+        if (b == '\n' && (quoted || place == Place.IN_STRAY)) {
+            endBroken();
+            return;
+        }
+        if (b == '\n') {
             line++;
+            lineStart = at + 1L;
+            indent = NONE;
+            atLineStart = true;
         } else if (quoted) {
             quoted = escaped || b != '"';
             escaped = !escaped && b == '\\';
-        } else if (b != ' ' && b != '\t' && b != '\r') {
+        } else if (!isBlank(b)) {
+            indent = indent == NONE ? at - lineStart : indent;
+            if (place == Place.IN_OBJECT && provesBroken(b)) {
+                endBroken();
+                return;
+            }
             switch (place) {
-                case BETWEEN -> between(b, at);
-                case IN_OBJECT -> inObject(b, at);
-                case IN_STRAY -> inStray(b, at);
+                case BETWEEN -> between(b);
+                case IN_OBJECT -> inObject(b);
+                case IN_STRAY -> inStray(b);
             }
             quoted = b == '"';
-            valueExpected = b == ':' || b == ',' || b == '[';
+            valueExpected = b == ':' || b == '[' || (b == ',' && listsInPiece > 0);
+            atLineStart &= b == ',' || b == '[';
         }
-        atLineStart = b == '\n';
+        at++;
     }
 
-    private void between(byte b, int at) {
+    /** Files that were joined may have a byte order mark at the start of any line. */
+    private boolean isBlank(byte b) {
+        if (atLineStart && (b == (byte) 0xEF || b == (byte) 0xBB || b == (byte) 0xBF)) {
+            lineStart++;
+            return true;
+        }
+        return b == ' ' || b == '\t' || b == '\r';
+    }
+
+    private void between(byte b) {
         if (b == '[') {
             openArrays++;
         } else if (b == ']' && openArrays > 0) {
@@ -112,50 +166,72 @@ final class EventSplitter {
             place = b == '{' ? Place.IN_OBJECT : Place.IN_STRAY;
             pieceStart = at;
             pieceLine = line;
+            pieceColumn = at - lineStart;
             depth = 1;
+            listsInPiece = 0;
             spansLines = false;
         }
     }
 
-    private void inObject(byte b, int at) {
-        spansLines |= line > pieceLine && b != '{';
-        if (b == '{' && atLineStart && (!valueExpected || !spansLines)) {
-            endPiece(at); // The line before was cut short.
-            between(b, at);
-        } else if (b == '{') {
+    /** Also notes where to restart. What is indented under an object's own lines is a part of it, and never an event. */
+    private boolean provesBroken(byte b) {
+        if (atLineStart && b == '{' && restart == null && (indent <= pieceColumn || !spansLines)) {
+            restart = new Restart(at - pieceStart, line, at - lineStart);
+        }
+        spansLines |= atLineStart && b != '{' && b != ',' && b != '[';
+        if (restart == null) {
+            return false;
+        }
+        return b == '{' ? !valueExpected : b == '}' && depth == 1 && !isJsonThroughHere();
+    }
+
+    private boolean isJsonThroughHere() {
+        try (JsonParser parser = Json.MAPPER.createParser(chunk, (int) pieceStart, (int) (at + 1 - pieceStart))) {
+            parser.nextToken();
+            parser.skipChildren();
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private void inObject(byte b) {
+        if (b == '{') {
             depth++;
         } else if (b == '}' && --depth == 0) {
             endPiece(at + 1);
+        } else if (b == '[') {
+            listsInPiece++;
+        } else if (b == ']') {
+            listsInPiece--;
         }
     }
 
-    private void inStray(byte b, int at) {
+    private void inStray(byte b) {
         if (openArrays > 0 && (b == ',' || b == ']')) {
             endPiece(at);
-            between(b, at);
+            between(b);
         }
+    }
+
+    private void endBroken() {
+        if (restart != null) {
+            at = (int) (pieceStart + restart.offsetInPiece);
+            line = restart.line;
+            lineStart = at - restart.column;
+        }
+        endPiece(at);
     }
 
     private void endPiece(int end) {
-        Bytes text = new Bytes(chunk, pieceStart, end - pieceStart);
-        if (carried.size() > 0) {
-            carry(end);
-            text = carried.bytes();
-            carried = new Encoder();
-        }
         pieces.add(
-                text.length() <= MAX_EVENT_BYTES
-                        ? new Piece(pieceLine, text, null)
+                end - pieceStart <= MAX_EVENT_BYTES
+                        ? new Piece(pieceLine, new Bytes(chunk, (int) pieceStart, (int) (end - pieceStart)), null)
                         : new Piece(pieceLine, Bytes.EMPTY, "the event is longer than " + MAX_EVENT_BYTES + " bytes"));
         place = Place.BETWEEN;
+        restart = null;
         quoted = false;
         escaped = false;
-    }
-
-    private void carry(int end) {
-        if (carried.size() <= MAX_EVENT_BYTES) {
-            carried.putRaw(chunk, pieceStart, end - pieceStart);
-        }
     }
 
     private List<Piece> takePieces() {

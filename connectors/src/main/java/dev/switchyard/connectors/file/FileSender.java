@@ -5,8 +5,6 @@ import dev.switchyard.connectors.Setback;
 import dev.switchyard.connectors.Shipment;
 import dev.switchyard.connectors.Tally;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -29,7 +27,7 @@ public final class FileSender {
         void progress(Tally soFar);
     }
 
-    /** @param complete false if it stopped early, because some event got no verdict */
+    /** @param complete false if it stopped early, because some event got no verdict or the input could not be read */
     public record Result(Tally tally, boolean complete) {}
 
     public FileSender(Sender sender, Listener listener) {
@@ -37,8 +35,7 @@ public final class FileSender {
         this.listener = listener;
     }
 
-    public Result send(InputStream source) throws IOException {
-        EventFile file = new EventFile(source);
+    Result send(EventFile file) {
         ExecutorService threads = Executors.newFixedThreadPool(
                 Math.min(MAX_DECODERS, Runtime.getRuntime().availableProcessors()));
         try {
@@ -59,7 +56,7 @@ public final class FileSender {
                         threads);
                 inFlight.add(reported);
             }
-            return new Result(reported.join(), !file.hasMore());
+            return new Result(reported.join(), file.wasReadToEnd());
         } finally {
             threads.shutdownNow();
         }

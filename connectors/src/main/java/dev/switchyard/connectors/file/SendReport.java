@@ -91,6 +91,9 @@ final class SendReport implements FileSender.Listener {
             text.append("No verdict for line " + unknown.line() + ": " + unknown.detail() + ".\n")
                     .append(result.complete() ? "" : "The rest of the input was not sent. ")
                     .append("Run this again; no event counts twice.\n");
+        } else if (!result.complete()) {
+            text.append(
+                    "The input is damaged, and the rest of it was not sent. Send a sound copy; no event counts twice.\n");
         }
         out.result(
                 new Summary(tally, reasons, refusals, unknown == null ? null : unknown.line(), result.complete()),

@@ -10,14 +10,21 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventFileTest {
     private static final String EVENT = "{\"id\":\"a}\\\"\\\\\",\"data\":{\"list\":[{},{}],\"value\":1}}";
@@ -38,6 +45,54 @@ class EventFileTest {
             assertThat(split(EVENT + "\n" + head + "\n" + EVENT)).hasSize(3).contains("1 " + EVENT, "3 " + EVENT);
             assertThat(split(head + "\n" + EVENT + "\n" + EVENT)).hasSize(3).contains("2 " + EVENT, "3 " + EVENT);
             assertThat(split(EVENT.substring(cut) + "\n" + EVENT)).contains("2 " + EVENT);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",\n  ", "\n ", "\n, ", "\n\uFEFF", "\nwarning:\n", "]\n["})
+    void aCutLineCostsNoOtherItsEventWhateverStandsBetweenThem(String between) throws IOException {
+        for (int cut = 1; cut < EVENT.length(); cut++) {
+            for (int after = 1; after <= 3; after++) {
+                String text = "[\n  " + EVENT + between + EVENT.substring(0, cut) + (between + EVENT).repeat(after);
+                assertThat(split(text + "\n]"))
+                        .as(text)
+                        .filteredOn(piece -> piece.matches("\\d+ " + Pattern.quote(EVENT)))
+                        .hasSize(1 + after);
+            }
+        }
+    }
+
+    @Test
+    void aLineCutInsideAListCostsNoneOfMegabytesOfLaterEvents() throws IOException {
+        String text = "[\n  {\"list\":[1" + (",\n  " + EVENT).repeat(50_000) + "\n]";
+
+        assertThat(read(new ByteArrayInputStream(text.getBytes(UTF_8))))
+                .hasSize(50_001)
+                .endsWith("50002 " + EVENT);
+    }
+
+    @Test
+    void anObjectInsideAnEventIsNotTakenForOne() throws IOException {
+        assertThat(split("{\"data\":\n{}}")).containsExactly("1 {\"data\":\n{}}");
+        String broken = "{\n  \"list\": [\n    {}\n  ]\n";
+        assertThat(split(broken + "{}")).containsExactly("1 " + broken, "5 {}");
+    }
+
+    @Test
+    void nothingComesOutOfAGzipMemberThatFailsItsChecksum(@TempDir Path dir) throws IOException {
+        byte[] damaged = zip("{\"altered\":1}\n".repeat(50_000));
+        damaged[damaged.length - 8] ^= 1;
+        Path file = Files.write(dir.resolve("events.gz"), zip("{}\n"));
+        Files.write(file, damaged, StandardOpenOption.APPEND);
+
+        for (Path twice : Arrays.asList(file, null)) {
+            try (EventFile events = new EventFile(Files.newInputStream(file), twice)) {
+                List<String> pieces = read(events);
+                assertThat(pieces.size()).isEqualTo(2);
+                assertThat(pieces.get(0)).isEqualTo("1 {}");
+                assertThat(pieces.get(1)).startsWith("2 the input cannot be read");
+                assertThat(events.wasReadToEnd()).isFalse();
+            }
         }
     }
 
@@ -105,8 +160,14 @@ class EventFileTest {
     }
 
     private static List<String> read(InputStream in) throws IOException {
+        try (EventFile file = new EventFile(in, null)) {
+            return read(file);
+        }
+    }
+
+    private static List<String> read(EventFile file) {
         List<String> pieces = new ArrayList<>();
-        for (EventFile file = new EventFile(in); file.hasMore(); ) {
+        while (file.hasMore()) {
             for (EventSplitter.Piece piece : file.next()) {
                 pieces.add(piece.line() + " "
                         + Objects.requireNonNullElse(

@@ -16,6 +16,8 @@ public final class GzipMembers extends InputStream {
 
     private final InputStream source;
     private @Nullable InputStream member;
+    private long inflatedBytes;
+    private long checkedBytes;
 
     /** @param source must support marks, with which a member gives back what it read past its end */
     public GzipMembers(InputStream source) throws IOException {
@@ -34,12 +36,19 @@ public final class GzipMembers extends InputStream {
         while (member != null) {
             int read = member.read(into, offset, length);
             if (read >= 0) {
+                inflatedBytes += read;
                 return read;
             }
+            checkedBytes = inflatedBytes;
             close();
             member = hasAnother() ? open() : null;
         }
         return -1;
+    }
+
+    /** How many of the bytes read so far a checksum has vouched for. One comes only at the end of each member. */
+    public long checkedBytes() {
+        return checkedBytes;
     }
 
     /** Leaves the source open. */

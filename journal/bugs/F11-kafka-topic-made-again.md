@@ -1,0 +1,16 @@
+# The Kafka source skipped the start of a topic that was made again
+
+Found by the tester of connectors, a model.
+
+**How it showed.** The topic was deleted, made again and filled while the source was frozen for two seconds. It went on at its old
+offset.
+
+**Cause.** The consumer keeps its position when a topic's id changes, and both logs had leader epoch 0.
+
+**Fix.** Each position carries its topic's id, also in the commit's metadata. The ids are asked for before each commit, and each
+second when idle. A partition of another id is read from offset 0, with a warning. The source does not stop for this, since
+nothing can tell whether the old topic held unread records.
+
+**Cost.** One more call to a broker for each commit. Commits are now at least 100 ms apart.
+
+**Test.** `KafkaRecoveryTest.topicsThatAreDeletedUnderTheSourceCostNoRecord`.

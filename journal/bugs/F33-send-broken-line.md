@@ -1,0 +1,17 @@
+# In `send`, one broken line of an indented file cost every later event
+
+Found by the tester of clients, a model.
+
+**How it showed.** An indented array of 1,000 events lacked one `}`. Nine were billed, and the report spoke of two refusals.
+
+**Cause.** Only a `{` in the first column could end an unfinished object.
+
+**Fix.** `EventSplitter` notes the first later line at which an event could begin. Once the object proves broken (a `{` where no
+value can stand, a line's end in a string, invalid JSON at its end, the size limit, the input's end), it goes back there. So it
+guesses nothing, and a valid event with a `{` in the first column of its second line is now taken.
+
+**Other ways.** Cutting at once by indentation would have broken valid files that 0.3.0 takes.
+
+**Cost.** After a line that is cut where a value is due, a live pipe's next event waits for the one after it.
+
+**Test.** `EventFileTest.aCutLineCostsNoOtherItsEventWhateverStandsBetweenThem`.
