@@ -1,4 +1,5 @@
 package dev.switchyard.server.runtime;
+import java.util.function.LongSupplier;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -24,6 +25,10 @@ public final class IdentityRoom {
     private static final Logger LOG = LoggerFactory.getLogger(IdentityRoom.class);
     private static final long BYTES_EACH = 4;
     private static final long WARN_EVERY_MS = TimeUnit.MINUTES.toMillis(1);
+    /** What is forgotten never comes back, so a shorter lack of disk costs at worst a delay of events. */
+    private static final long LASTING_MS = TimeUnit.MINUTES.toMillis(5);
+    /** To forget what takes less than one part in this many of a disk would help nobody. */
+    private static final long NEGLIGIBLE_PART = 500;
 
     /**
      * @param memoryBytes of the machine
@@ -44,6 +49,8 @@ public final class IdentityRoom {
     public record Disk(long totalBytes, long spareBytes) {}
 
     private final Machine machine;
+    private final LongSupplier nowMs;
+    private final RecentPeak diskRoom = new RecentPeak(LASTING_MS);
     private final long limit;
     // Tests make these small.
     private final long mostMemoryBytes = Long.getLong("switchyard.longMemoryBytes", Long.MAX_VALUE);
@@ -56,10 +63,11 @@ public final class IdentityRoom {
         this(new Machine(
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
                 Runtime.getRuntime().maxMemory(),
-                Math.max(1, Integer.getInteger(NEIGHBOURS_PROPERTY, 1))));
+                Math.max(1, Integer.getInteger(NEIGHBOURS_PROPERTY, 1))), Loop::nowMs);
     }
 
-    IdentityRoom(Machine machine) {
+    IdentityRoom(Machine machine, LongSupplier nowMs) {
+ this.nowMs = nowMs;
         this.machine = machine;
         limit = Long.getLong("switchyard.mostIdentities", machine.spareBytes() / BYTES_EACH);
     }
@@ -88,8 +96,8 @@ public final class IdentityRoom {
     public void look(long needed, int replicas) {
         long arriving = Heartbeat.MOVES_INTO_A_NODE * needed / Math.max(1, replicas);
         state = needed > limit ? Memory.FULL : needed + arriving > limit ? Memory.TIGHT : Memory.SPARE;
-        if (state == Memory.FULL && Loop.nowMs() >= warnAtMs) {
-            warnAtMs = Loop.nowMs() + WARN_EVERY_MS;
+        if (state == Memory.FULL && nowMs.getAsLong() >= warnAtMs) {
+            warnAtMs = nowMs.getAsLong() + WARN_EVERY_MS;
             LOG.warn(
                     "This node must remember {} identities and has memory for {}: its logs refuse events until"
                             + " some expire. Add nodes or memory.",
@@ -112,8 +120,9 @@ public final class IdentityRoom {
         long memoryBytes = Math.min(machine.memoryBytes / 10 / machine.nodes, machine.spareBytes() - neededBytes);
         // They take no more than they leave free, so they give way long before the disk is low.
         long heldBytes = sum(newestFirst, Holdings.Spare::diskBytes);
-        long diskBytes =
-                Math.min(disk.totalBytes / 4 / machine.nodes, (heldBytes + disk.spareBytes / machine.nodes) / 2);
+        long roomBytes = diskRoom.with((heldBytes + disk.spareBytes / machine.nodes) / 2, nowMs.getAsLong());
+        long shareBytes = disk.totalBytes / machine.nodes;
+        long diskBytes = Math.min(shareBytes / 4, Math.max(shareBytes / NEGLIGIBLE_PART, roomBytes));
         return new Allowance(
                 rememberS,
                 firstBeyond(Math.min(memoryBytes, mostMemoryBytes), newestFirst, Holdings.Spare::memoryBytes),

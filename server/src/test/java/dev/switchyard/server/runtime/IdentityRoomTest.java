@@ -1,4 +1,5 @@
 package dev.switchyard.server.runtime;
+import java.util.concurrent.atomic.AtomicLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,7 +40,7 @@ class IdentityRoomTest {
         "1001, 100, FULL"
     })
     void aNodeTakesReplicasOnlyWhileTwoMoreWouldFit(long identities, int replicas, Memory expected) {
-        IdentityRoom room = new IdentityRoom(new Machine(40_000, 0, 1));
+        IdentityRoom room = new IdentityRoom(new Machine(40_000, 0, 1), () -> 0);
         assertThat(room.limit()).isEqualTo(1000);
         room.look(identities, replicas);
         assertThat(room.state()).isEqualTo(expected);
@@ -73,7 +74,21 @@ class IdentityRoomTest {
                 .isEqualTo(5);
     }
 
+    @Test
+    void aDiskThatIsLowForAWhileCostsNoIdentityAndOneThatStaysLowCostsOnlyWhatHelps() {
+        AtomicLong nowMs = new AtomicLong();
+        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 1), nowMs::get);
+        Disk full = new Disk(5000 * GIB, -200 * GIB);
+        room.allow(60, STORES, 0, new Disk(5000 * GIB, 1000 * GIB));
+
+        nowMs.set(240_000);
+        assertThat(room.allow(60, STORES, 0, full).diskAfterS()).isEqualTo(Long.MIN_VALUE);
+
+        nowMs.set(360_000);
+        assertThat(room.allow(60, STORES, 0, full).diskAfterS()).isEqualTo(11);
+    }
+
     private static IdentityRoom room(int nodes) {
-        return new IdentityRoom(new Machine(60 * GIB, 4 * GIB, nodes));
+        return new IdentityRoom(new Machine(60 * GIB, 4 * GIB, nodes), () -> 0);
     }
 }

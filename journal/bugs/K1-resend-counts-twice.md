@@ -1,0 +1,14 @@
+# A resend with a new time counted twice after a disk was briefly low
+
+**Found by** the authors, who wrote it down as a limit; the tester of known bugs, a model, showed how little it takes.
+
+**How it showed.** Another program's file left one disk low for 15 s. That replica forgot a whole day of identities, though they took almost no room. Once it led, a resend with a new time was accepted.
+
+**Cause.** The room for identities followed the free space at once, down to nothing.
+
+**Fix.** The room is the most that there has been in the last five minutes, and never under a 500th of the disk. So a passing shortage can delay events, but costs no identity.
+
+**Left, and not yet tried.** An identity that has left memory is found on disk only by its first time, so a resend with a new time still counts again.
+Each replica still forgets by its own room, so one whose shortage lasts shortens the memory of any log that it comes to lead.
+
+**Test.** `IdentityRoomTest.aDiskThatIsLowForAWhileCostsNoIdentityAndOneThatStaysLowCostsOnlyWhatHelps`.
