@@ -44,7 +44,7 @@ public final class BuildOptions {
             if (!Files.isRegularFile(file) || Files.size(file) > MAX_METERS_BYTES) {
                 throw Failure.wrongCall(file + " is not a file of at most 1 MiB");
             }
-            return MeterDefinitions.normalized(Files.readString(file));
+            return MeterDefinitions.normalized(Files.readString(file).replaceFirst("^\uFEFF", ""));
         } catch (IOException e) {
             throw Failure.wrongCall(file + " cannot be read as UTF-8: " + e);
         } catch (IllegalArgumentException e) {

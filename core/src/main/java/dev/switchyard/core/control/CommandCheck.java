@@ -17,7 +17,9 @@ public final class CommandCheck {
     private static final String SHA_256 = "[0-9a-f]{64}";
     private static final int MAX_STEPS = 100;
     private static final int MAX_TENANTS = 1000;
-    private static final int MAX_BYTES = 64 * 1024;
+    /** A list of meters is a string in it, where each quote takes two bytes. */
+    private static final int MAX_BYTES = 128 * 1024;
+
     private static final long MAX_SPAN_S = 100 * 365 * 86_400L;
 
     private CommandCheck() {}
@@ -25,7 +27,7 @@ public final class CommandCheck {
     /** Null if the command is well formed. A field that JSON left out is null here, whatever its type says. */
     public static @Nullable Outcome invalid(Command command, Settings settings) {
         try {
-            Refusal.unless(Json.encode(command).length() <= MAX_BYTES, "a command holds at most 64 KiB");
+            Refusal.unless(Json.encode(command).length() <= MAX_BYTES, "a command holds at most 128 KiB");
             checkJob(command);
             checkCluster(command, settings);
             return null;

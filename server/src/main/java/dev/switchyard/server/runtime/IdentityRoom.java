@@ -1,5 +1,4 @@
 package dev.switchyard.server.runtime;
-import java.util.function.LongSupplier;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -10,6 +9,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,14 +60,17 @@ public final class IdentityRoom {
     private long warnAtMs = Long.MIN_VALUE;
 
     public IdentityRoom() {
-        this(new Machine(
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-                Runtime.getRuntime().maxMemory(),
-                Math.max(1, Integer.getInteger(NEIGHBOURS_PROPERTY, 1))), Loop::nowMs);
+        this(
+                new Machine(
+                        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                                .getTotalMemorySize(),
+                        Runtime.getRuntime().maxMemory(),
+                        Math.max(1, Integer.getInteger(NEIGHBOURS_PROPERTY, 1))),
+                Loop::nowMs);
     }
 
     IdentityRoom(Machine machine, LongSupplier nowMs) {
- this.nowMs = nowMs;
+        this.nowMs = nowMs;
         this.machine = machine;
         limit = Long.getLong("switchyard.mostIdentities", machine.spareBytes() / BYTES_EACH);
     }

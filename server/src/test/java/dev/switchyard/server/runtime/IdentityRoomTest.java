@@ -1,5 +1,4 @@
 package dev.switchyard.server.runtime;
-import java.util.concurrent.atomic.AtomicLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.switchyard.server.runtime.IdentityRoom.Machine;
 import dev.switchyard.storage.identity.Allowance;
 import dev.switchyard.storage.identity.Holdings;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

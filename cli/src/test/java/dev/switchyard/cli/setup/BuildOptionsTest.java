@@ -1,0 +1,36 @@
+package dev.switchyard.cli.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.CommandCheck;
+import dev.switchyard.protocol.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class BuildOptionsTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\uFEFF"})
+    void sixtyKilobytesOfMetersMakeAValidCommandAsAnyEditorSavesThem(String mark, @TempDir Path folder)
+            throws IOException {
+        String meters = IntStream.range(1000, 2400)
+                .mapToObj(i -> "{\"name\":\"m%1$d\",\"type\":\"t%1$d\",\"by\":[\"a\"]}".formatted(i))
+                .collect(Collectors.joining(",", "[", "]"));
+        assertThat(meters.length()).isBetween(59_000, 61_000);
+        Path file = Files.writeString(folder.resolve("meters.json"), mark + meters);
+
+        BuildOptions options = CommandLine.populateCommand(new BuildOptions(), "--meters", file.toString());
+
+        assertThat(CommandCheck.invalid(
+                        new Command.Deploy("v2", null, options.settings()), Settings.of(List.of(60L), 900, 300, 2, 1)))
+                .isNull();
+    }
+}
