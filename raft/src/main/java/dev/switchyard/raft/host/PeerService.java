@@ -52,7 +52,12 @@ record PeerService(HostContext context, RatisHost host) {
         port.register(
                 Peers.INVITE,
                 body -> context.inBackground(() -> {
-                    host.accept(Json.decode(body, Peers.Invite.class));
+                    Peers.Invite invite = Json.decode(body, Peers.Invite.class);
+                    if (!invite.id().node().equals(context.node())) {
+                        throw new RpcException(
+                                Kind.FAILED, "the address of " + invite.id().node() + " leads to " + context.node());
+                    }
+                    host.accept(invite);
                     return Bytes.EMPTY;
                 }));
         port.register(Peers.OFFER_SNAPSHOT, body -> {

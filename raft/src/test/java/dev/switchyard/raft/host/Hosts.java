@@ -40,6 +40,9 @@ final class Hosts implements AutoCloseable {
 
     final GroupId group = newGroup();
 
+    /** Names that resolve to another node's address. */
+    final Map<String, String> misdirected = new ConcurrentHashMap<>();
+
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     private final Path root;
     private final Network network = new Network(2);
@@ -160,7 +163,7 @@ final class Hosts implements AutoCloseable {
     }
 
     private String addressOf(String from, String to) {
-        Node node = running.get(to);
+        Node node = running.get(misdirected.getOrDefault(to, to));
         return node == null
                         || isolated.contains(from)
                         || isolated.contains(to)

@@ -9,6 +9,7 @@ import dev.switchyard.raft.message.ReplicaId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -161,6 +162,18 @@ class MoveTest {
         try (Hosts hosts = new Hosts(root).found()) {
             assertThatThrownBy(() -> move(hosts, ABD)).hasMessageContaining("d has no known address");
             move(hosts, ABC);
+        }
+    }
+
+    @Test
+    void aNodeTakesNoReplicaThatIsMeantForAnother() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.start("e");
+            hosts.misdirected.put("d", "e");
+
+            assertThatThrownBy(() ->
+                            hosts.machine(hosts.leader()).replica.moveTo(ABD).get(20, TimeUnit.SECONDS))
+                    .hasMessageContaining("the address of d leads to e");
         }
     }
 

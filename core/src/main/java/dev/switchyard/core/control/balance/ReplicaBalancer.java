@@ -60,8 +60,10 @@ public final class ReplicaBalancer {
         this.census = census;
         this.nowMs = nowMs;
         leaders = census.leaders(nowMs);
+        census.invitations().look(unanswered(), nowMs);
         takers = roster.members().stream()
                 .filter(node -> takesWork(roster, census, node.name(), nowMs))
+                .filter(node -> !census.invitations().isPassedOver(node.name()))
                 .toList();
         usualCpu = takers.stream()
                 .mapToDouble(node -> census.strain(node.name(), nowMs).urgentCpu())
@@ -74,6 +76,16 @@ public final class ReplicaBalancer {
             roster.goalOf(group).forEach(node -> load.merge(node, weight(group), Integer::sum));
             roster.newcomer(group).ifPresent(node -> incoming.merge(node, 1, Integer::sum));
         }
+    }
+
+    private Map<GroupId, String> unanswered() {
+        Map<GroupId, String> newcomers = new HashMap<>();
+        roster.moves().keySet().stream()
+                .filter(leaders::containsKey)
+                .forEach(group -> roster.newcomer(group)
+                        .filter(node -> census.up(node, nowMs) != null && census.replica(group, node, nowMs) == null)
+                        .ifPresent(node -> newcomers.put(group, node)));
+        return newcomers;
     }
 
     static boolean takesWork(Roster roster, NodeReports census, String node, long nowMs) {
@@ -137,6 +149,8 @@ public final class ReplicaBalancer {
                 && roster.newcomer(group)
                         .filter(node -> census.silentMs(node, nowMs) > 2 * STEADY_MS
                                 || roster.draining(node)
+                                || (census.invitations().isPassedOver(node)
+                                        && census.replica(group, node, nowMs) == null)
                                 || (!actual.contains(node) && room.isOverdrawn(node)))
                         .isPresent();
         if (arrived || hopeless) {

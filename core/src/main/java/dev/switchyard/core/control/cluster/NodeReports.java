@@ -22,6 +22,8 @@ public final class NodeReports {
     /** Kept apart from {@link #heard}, because every answer to every node lists them. */
     private final Set<String> full = new TreeSet<>();
 
+    private final Invitations invitations = new Invitations();
+
     public record Heard(Heartbeat beat, Map<GroupId, ReplicaStatus> replicas, long atMs, long upSinceMs) {
         public long clockOffsetMs() {
             return beat.wallMs() - atMs;
@@ -39,12 +41,19 @@ public final class NodeReports {
         Map<GroupId, ReplicaStatus> replicas = new HashMap<>();
         beat.replicas().forEach(replica -> replicas.put(replica.group(), replica));
         Heard before = up(beat.member().name(), nowMs);
+        if (before == null || before.beat().process() != beat.process()) {
+            invitations.forgive(beat.member().name());
+        }
         heard.put(beat.member().name(), new Heard(beat, replicas, nowMs, before == null ? nowMs : before.upSinceMs()));
         if (beat.memory() == Heartbeat.Memory.FULL) {
             full.add(beat.member().name());
         } else {
             full.remove(beat.member().name());
         }
+    }
+
+    public Invitations invitations() {
+        return invitations;
     }
 
     /** Each witness's time less the monotonic clock. What a node has said stays true when it goes down. */

@@ -140,9 +140,11 @@ public record StatusReport(
         if (!homeless.isEmpty()) {
             warnings.add(noRoom(homeless));
         }
+        warnings.addAll(census.invitations().warnings());
         if (!copying.isEmpty()) {
-            warnings.add("Refused events are still being copied to " + String.join(", ", copying)
-                    + ". Until that ends, stop no other node. If it lasts, see their logs.");
+            warnings.add(
+                    "Refused events are still being copied to " + String.join(", ", copying)
+                            + ". Until that ends, stop no other node. If it lasts, their logs name the node that they cannot reach.");
         }
         return warnings;
     }

@@ -92,6 +92,20 @@ class MembershipTest {
     }
 
     @Test
+    void aNewNodeThatNobodyCanCallHoldsUpNoRepair() {
+        Rig rig = new Rig(Rig.members(4, 0), 4);
+        rig.deaf.add("n4");
+        rig.nodes.put("n4", Rig.members(5, 0).get(4));
+        rig.runUntil(() -> !rig.state.roster().moves().isEmpty());
+        rig.down.add("n0");
+
+        rig.run(90);
+
+        assertThat(rig.heldBy("n0")).isEmpty();
+        assertThat(rig.status().warnings()).singleElement().asString().startsWith("n4 did not take a replica");
+    }
+
+    @Test
     void aMoveToANodeThatDiesIsGivenUp() {
         Rig rig = new Rig();
         rig.nodes.put("n3", Rig.members(4, 0).get(3));

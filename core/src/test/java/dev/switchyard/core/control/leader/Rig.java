@@ -69,6 +69,9 @@ final class Rig {
     final Map<GroupId, Long> replicaBytes = new HashMap<>();
     final List<ReplicaInstruction> handovers = new ArrayList<>();
     final Set<String> unsynchronized = new HashSet<>();
+    /** Their heartbeats arrive, but no call reaches them. */
+    final Set<String> deaf = new HashSet<>();
+
     final Set<String> warmingUp = new HashSet<>();
     final Map<String, List<String>> awaitsRefusalsOf = new HashMap<>();
     final Set<String> behindInLedger = new HashSet<>();
@@ -252,6 +255,16 @@ final class Rig {
                                 List.of(),
                                 !(group.equals(GroupId.LEDGER) && behindInLedger.contains(node)),
                                 false))));
+        state.roster()
+                .moves()
+                .keySet()
+                .forEach(group -> state.roster()
+                        .newcomer(group)
+                        .filter(node -> !copying
+                                && !deaf.contains(node)
+                                && !replicas.get(group).contains(node))
+                        .ifPresent(invited -> statuses.computeIfAbsent(invited, none -> new ArrayList<>())
+                                .add(new ReplicaStatus(group, false, null, 0, 0, List.of(), List.of(), false, false))));
         nodes.forEach((name, member) -> {
             if (!down.contains(name)) {
                 long wallMs = START_S * 1000 + nowMs + skewMs.getOrDefault(name, 0L);
@@ -279,7 +292,7 @@ final class Rig {
                 for (ReplicaInstruction errand : leader.takeErrands(name)) {
                     if (errand.handOverTo() != null) {
                         handovers.add(errand);
-                    } else if (!copying) {
+                    } else if (!copying || errand.moveTo().stream().anyMatch(deaf::contains)) {
                         continue;
                     }
                     replicas.compute(
