@@ -174,7 +174,7 @@ the identity files have been checked. Each read checks those files. The archive 
 | Damage met while loading, reading or sending | The replica reopens, behind the gate if it is in the log, and is repaired as above. |
 | A log write fails, or a state machine throws | The node exits: with status 70 if the failure is in the replica, and 1 if it is on the state machine's own thread. |
 
-Files are checked once for each start, so later damage in one that is never read shows after the next.
+A snapshot is read again an hour after the start and then daily, at the same pace. The log is checked once for each start, so later damage in a part that is never read shows after the next.
 
 ## Snapshots
 

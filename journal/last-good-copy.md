@@ -18,8 +18,13 @@ peer's is older, the peer also gives the entries between the two. Only when the 
 Moving the snapshot and the log aside at once would have been less code. But two replicas that did so together would leave an entry that only they held in two
 folders that nothing reads, and the group stopped. A replica that stayed closed until it was mended would keep its peers at the gate.
 
-Snapshots of different replicas share no file, unless one was copied from the other. So a peer supplies a whole snapshot, not one file. If all three are damaged,
-the group stops, with every file kept.
+Snapshots of different replicas share no file, unless one was copied from the other. So a peer supplies a whole snapshot, not one file. To keep damage from gathering on all three, each
+replica reads its snapshot once a day.
+
+If no peer can supply one for some seconds, a replica makes do: its machine starts from the damaged snapshot, provided that only tables of sealed history or identity files are damaged, which
+every read checks. A read that meets the damage takes that replica out again for a few seconds, so that another answers. It is never `current`, and offers nobody its snapshot. RocksDB
+does not compact meanwhile, since a compaction that met the damage would end all writes. That is enough to read every window and take a backup, but it is no repair.
+Merging two damaged histories window by window would be one, and was not built.
 
 ## Set aside
 

@@ -8,6 +8,8 @@ Found by the tester of replication and disks, a model.
 
 **Fix.** A state machine checks a file's own checksums before it enters a manifest, when it arrives, and when a snapshot is checked. Files of rows and chunks of jars are compared with what was written. If a new file fails, the log is not trimmed, and makes it again. A read that meets damage reopens that replica, and another answers.
 
+**Wrong turns.** The first fix still knew a linked file by its name. A file of rows gets a new name at each restore, and so was summed again, damage and all. `SnapshotsTest.aFileThatTheNextSnapshotLinksKeepsItsChecksumUnderAnyName` shows that.
+
 **Cost.** Each new file of a snapshot, and each table at a start, is read a second time, from the page cache.
 
 **Test.** `LastCopyTest.aFileThatFailsItsOwnChecksumEntersNoSnapshot` and `damageThatAManifestVouchesForIsRefusedByItsReceiverAndMendedAtItsSource`, `RocksSealedStoreTest.aTableWithAFlippedBitFailsItsCheckAsDamage`, `DiskRowFilesTest.aFileThatHasChangedSinceItWasWrittenFailsItsCheck`.

@@ -1,6 +1,7 @@
 package dev.switchyard.protocol;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,11 @@ public record ReplicaStatus(
         boolean loading,
         boolean lost,
         List<String> troubles) {
+
+    public ReplicaStatus {
+        // They may be left out of a message.
+        troubles = Objects.requireNonNullElse(troubles, List.of());
+    }
 
     /** Of a replica with no trouble. */
     public ReplicaStatus(

@@ -47,6 +47,16 @@ public interface ReplicatedMachine {
      */
     void restore(@Nullable Path snapshot, long index) throws IOException;
 
+    /** Whether the machine can run with damage in that file, and fail only what needs the damaged part. */
+    default boolean bearsDamage(String fileName) {
+        return false;
+    }
+
+    /** As {@link #restore}, with damage in files that it {@link #bearsDamage}, while no peer has a sound snapshot. */
+    default void restoreDamaged(Path snapshot, long index) throws IOException {
+        restore(snapshot, index);
+    }
+
     /**
      * Follows {@link #restore}, and lets the machine skip the log up to one of its own bookmarks. If the log turns out not
      * to reach that one, the call comes again with fewer, and must then undo what the last one did.

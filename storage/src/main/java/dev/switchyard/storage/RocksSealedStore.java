@@ -80,8 +80,9 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     private final LargeWindows large;
     private boolean closed;
 
-    private RocksSealedStore(Path folder) throws RocksDBException {
+    private RocksSealedStore(Path folder, boolean compacts) throws RocksDBException {
         this.folder = folder;
+        familyOptions.setDisableAutoCompactions(!compacts);
         List<ColumnFamilyHandle> families = new ArrayList<>();
         db = RocksDB.open(
                 storeOptions,
@@ -96,6 +97,15 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
 
     /** Discards what the folder holds. The snapshot must be on the same file system, and is left unchanged. */
     public static RocksSealedStore open(Path folder, @Nullable Path snapshot) throws IOException {
+        return open(folder, snapshot, true);
+    }
+
+    /** For a snapshot with a damaged table. It never compacts, since a compaction that met the damage would end all writes. */
+    public static RocksSealedStore openDamaged(Path folder, Path snapshot) throws IOException {
+        return open(folder, snapshot, false);
+    }
+
+    private static RocksSealedStore open(Path folder, @Nullable Path snapshot, boolean compacts) throws IOException {
         Folders.delete(folder);
         Path data = Files.createDirectories(folder.resolve("db"));
         loadLibrary(folder);
@@ -103,7 +113,7 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
             restore(snapshot, data);
         }
         try {
-            RocksSealedStore store = new RocksSealedStore(folder);
+            RocksSealedStore store = new RocksSealedStore(folder, compacts);
             try {
                 store.settleFormat(snapshot);
             } catch (RocksDBException | IOException e) {

@@ -9,6 +9,7 @@ import java.io.File;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +50,7 @@ record Custodian(RatisReplica replica, ReplicaFolder folder) {
         }
     }
 
-    /** Whether two other members each have a machine that runs, and all that this one holds. */
+    /** Whether two other members each have a sound snapshot, a machine that runs, and all that this one holds. */
     private boolean othersAreSound(Engine engine) {
         Report own = engine.report();
         long committed = replica.commitMark().committed().index();
@@ -62,8 +63,17 @@ record Custodian(RatisReplica replica, ReplicaFolder folder) {
         return reports.stream()
                         .filter(peer -> peer.replica() != null && members.contains(peer.replica()))
                         .filter(peer -> !peer.unprepared() && peer.last().compareTo(own.last()) >= 0)
-                        .filter(peer -> peer.appliedIndex() >= committed)
+                        .filter(peer -> peer.appliedIndex() >= committed
+                                && hasSoundSnapshot(Objects.requireNonNull(peer.replica())))
                         .count()
                 >= 2;
+    }
+
+    private boolean hasSoundSnapshot(ReplicaId peer) {
+        return replica.host()
+                .peers()
+                .soundSnapshot(peer.node(), replica.group())
+                .handle((sound, failure) -> failure == null)
+                .join();
     }
 }

@@ -83,7 +83,13 @@ final class Engine implements AutoCloseable {
     /** Kept, because every look at the status asks for them. */
     private record Members(RaftConfiguration of, List<ReplicaId> ids, List<String> nodes, boolean withSelf) {}
 
-    Engine(RatisReplica replica, ReplicaFolder folder, Snapshots snapshots, MachineDriver driver) throws IOException {
+    Engine(
+            RatisReplica replica,
+            ReplicaFolder folder,
+            Snapshots snapshots,
+            MachineDriver driver,
+            Restorer.Outcome restored)
+            throws IOException {
         this.replica = replica;
         this.snapshots = snapshots;
         stored = StoredLog.open(folder, snapshots, driver);
@@ -91,7 +97,7 @@ final class Engine implements AutoCloseable {
         archiveKeeper = new ArchiveKeeper(this, stored.archive());
         machine = new RatisMachine(replica, driver, snapshots, stored);
         inbound = new Inbound(this);
-        loading = new Loading(this, folder, driver);
+        loading = new Loading(this, folder, driver, restored);
         RaftGroupId group = Wire.toRatis(replica.group());
         RaftProperties properties = RatisSettings.of(folder.storage());
         server = RaftServer.newBuilder()

@@ -21,23 +21,26 @@ final class Loading {
     private final ReplicaFolder folder;
     private final MachineDriver driver;
     private final ReplicatedMachine.@Nullable Preparation preparation;
-    private final boolean awaitsSnapshot;
+    private final Restorer.Outcome restored;
     private volatile boolean prepared;
     private volatile boolean done;
 
-    Loading(Engine engine, ReplicaFolder folder, MachineDriver driver) {
+    Loading(Engine engine, ReplicaFolder folder, MachineDriver driver, Restorer.Outcome restored) {
         this.engine = engine;
         this.folder = folder;
         this.driver = driver;
-        awaitsSnapshot = engine.snapshots().damagedFile() != null;
-        preparation = awaitsSnapshot ? null : driver.preparation();
-        prepared = preparation == null && !awaitsSnapshot;
+        this.restored = restored;
+        preparation = awaitsSnapshot() ? null : driver.preparation();
+        prepared = preparation == null && !awaitsSnapshot();
         done = prepared && !engine.snapshots().isUnchecked();
     }
 
-    /** Whether this run has no machine, since its snapshot is damaged. It keeps its log, and votes, until it has a peer's. */
+    Restorer.Outcome restored() {
+        return restored;
+    }
+
     boolean awaitsSnapshot() {
-        return awaitsSnapshot;
+        return restored == Restorer.Outcome.IDLE;
     }
 
     /** Whether the machine can lead. */
@@ -81,10 +84,12 @@ final class Loading {
     }
 
     private void load() throws IOException {
-        if (!engine.snapshots().checkRest(driver::checksOnlyOnRead)) {
-            throw new DamageException("its snapshot is damaged");
+        if (restored == Restorer.Outcome.SOUND) {
+            if (!engine.snapshots().checkRest(driver::checksOnlyOnRead)) {
+                throw new DamageException("its snapshot is damaged");
+            }
+            engine.replica().whileRunning(engine, () -> Files.deleteIfExists(folder.uncheckedMark()));
         }
-        engine.replica().whileRunning(engine, () -> Files.deleteIfExists(folder.uncheckedMark()));
         if (preparation != null) {
             preparation.run();
         }

@@ -69,11 +69,19 @@ final class MachineDriver {
 
     /** The one call that may fail and be made again, since it drops all state. */
     void restore(@Nullable Path snapshot, long index) throws IOException {
+        restore(target -> target.restore(snapshot, index));
+    }
+
+    void restoreDamaged(Path snapshot, long index) throws IOException {
+        restore(target -> target.restoreDamaged(snapshot, index));
+    }
+
+    private void restore(Call restore) throws IOException {
         calls.lock();
         try {
             updateLeading();
             idle = false;
-            created().restore(snapshot, index);
+            restore.on(created());
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
         } finally {

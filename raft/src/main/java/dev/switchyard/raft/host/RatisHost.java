@@ -78,6 +78,9 @@ public final class RatisHost implements ReplicaHost {
     private final Rejoiner rejoiner;
     private final Lifelines lifelines;
     private long tickedNs = System.nanoTime();
+    /** By how much the scrubber is ahead of its pace, since it reads whole files. */
+    private long overreadBytes;
+
     private volatile boolean started;
     private final CompletableFuture<Void> caughtUp = new CompletableFuture<>();
     private boolean closed;
@@ -137,14 +140,16 @@ public final class RatisHost implements ReplicaHost {
 
     private void scrub() {
         // Loading and catching up give a group its third copy back, and need the same disk and cores.
-        long budgetBytes = caughtUp.isDone() && !context.loaders().isBusy() ? CHECKED_BYTES_PER_S : 0;
+        long budgetBytes = caughtUp.isDone() && !context.loaders().isBusy() ? CHECKED_BYTES_PER_S - overreadBytes : 0;
         for (RatisReplica replica : replicas.values()) {
             ArchiveKeeper keeper = replica.archiveKeeper().orElse(null);
             if (keeper != null) {
                 budgetBytes -= keeper.check(budgetBytes);
+                budgetBytes -= replica.scrub().check(budgetBytes);
                 keeper.mend();
             }
         }
+        overreadBytes = Math.max(0, -budgetBytes);
     }
 
     private void load(ReplicaFolder folder) throws IOException {

@@ -16,7 +16,6 @@ import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -48,6 +47,8 @@ final class RatisReplica {
     private final CommitMark commitMark;
     private final Troubles troubles;
     private final Custodian custodian;
+    private final Restorer restorer;
+    private final SnapshotScrub scrub;
     private final SnapshotFetcher fetcher = new SnapshotFetcher(this);
     private final SnapshotKeeper keeper = new SnapshotKeeper(this);
     private final Replica handle = new ReplicaHandle(this);
@@ -75,6 +76,8 @@ final class RatisReplica {
         commitMark = new CommitMark(folder.commitMark());
         troubles = new Troubles(folder.group());
         custodian = new Custodian(this, folder);
+        restorer = new Restorer(folder, snapshots, driver);
+        scrub = new SnapshotScrub(snapshots, System::nanoTime);
         gate = new Gate(identity.id(), identity.members());
         Path memory = host.config().memory();
         promises = new Promises(
@@ -102,8 +105,7 @@ final class RatisReplica {
         try {
             stop();
             whileStopped.run();
-            restoreMachine();
-            Engine started = new Engine(this, folder, snapshots, driver);
+            Engine started = new Engine(this, folder, snapshots, driver, restorer.run());
             if (!promises.checkDisk(started::holds, started.last()) && gate.isOpen()) {
                 gate = new Gate(id(), started.members());
             }
@@ -113,31 +115,6 @@ final class RatisReplica {
             host.loaders().add(started.loading());
         } catch (IOException | RuntimeException | Error e) {
             host.fail("Cannot open " + folder.path(), e);
-        }
-    }
-
-    private void restoreMachine() throws IOException {
-        try {
-            restoreUnlessDamaged();
-        } catch (IOException e) {
-            LOG.warn("Checking the snapshot of {}: {}", group(), e.toString());
-            snapshots.load();
-            restoreUnlessDamaged();
-        }
-    }
-
-    private void restoreUnlessDamaged() throws IOException {
-        boolean damaged = snapshots.damagedFile() != null;
-        if (!damaged && !snapshots.isUnchecked()) {
-            Files.deleteIfExists(folder.uncheckedMark());
-        } else if (!Disk.exists(folder.uncheckedMark())) {
-            Files.createFile(folder.uncheckedMark());
-        }
-        long index = snapshots.last().index();
-        if (damaged) {
-            driver.idle();
-        } else {
-            driver.restore(index < 0 ? null : snapshots.filesOf(index), index);
         }
     }
 
@@ -358,6 +335,14 @@ final class RatisReplica {
 
     SnapshotFetcher fetcher() {
         return fetcher;
+    }
+
+    Restorer restorer() {
+        return restorer;
+    }
+
+    SnapshotScrub scrub() {
+        return scrub;
     }
 
     Custodian custodian() {

@@ -86,7 +86,7 @@ final class ReplicaTicker {
         holdsLog = inTouch
                 && !recentCommits.isEmpty()
                 && engine.division().getRaftLog().getFlushIndex() >= recentCommits.getFirst();
-        if (inStep && engine.loading().isDone()) {
+        if (inStep && isLoaded()) {
             replica.troubles().endCatchingUp();
         }
         logChanges();
@@ -120,7 +120,7 @@ final class ReplicaTicker {
     ReplicaStatus status() {
         DivisionInfo info = engine.division().getInfo();
         RaftPeerId leader = info.getLeaderId();
-        boolean loaded = engine.loading().isDone();
+        boolean loaded = isLoaded();
         return new ReplicaStatus(
                 replica.group(),
                 replica.leadingTerm() != 0,
@@ -133,6 +133,11 @@ final class ReplicaTicker {
                 holdsLog && !(inStep && loaded),
                 replica.gate().isLost(),
                 troubles());
+    }
+
+    /** One that makes do with a damaged snapshot is no good copy. */
+    private boolean isLoaded() {
+        return engine.loading().isDone() && engine.snapshots().damagedFile() == null;
     }
 
     private List<String> troubles() {

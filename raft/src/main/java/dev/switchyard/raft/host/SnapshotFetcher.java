@@ -1,7 +1,5 @@
 package dev.switchyard.raft.host;
 
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Json;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.Manifest;
 import dev.switchyard.raft.message.Peers;
@@ -12,6 +10,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.util.JavaUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,10 +22,13 @@ import org.slf4j.LoggerFactory;
 final class SnapshotFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetcher.class);
     private static final int TICKS_BETWEEN_TRIES = 5;
+    /** Long enough for another replica to be elected, and to answer what this one could not. */
+    private static final int TRIES_BEFORE_MAKING_DO = 4;
 
     private final RatisReplica replica;
     private final AtomicBoolean copying = new AtomicBoolean();
     private int ticks;
+    private final AtomicInteger failedMends = new AtomicInteger();
 
     SnapshotFetcher(RatisReplica replica) {
         this.replica = replica;
@@ -42,12 +44,21 @@ final class SnapshotFetcher {
 
     /** Only the ticker calls it. */
     void tick(Engine engine) {
-        if (engine.snapshots().damagedFile() == null) {
-            return;
+        boolean damaged = engine.snapshots().damagedFile() != null;
+        Restorer.Outcome restored = engine.loading().restored();
+        if (damaged == (restored == Restorer.Outcome.SOUND)) {
+            replica.recheck(engine, damaged ? "its snapshot is damaged" : "it no longer needs the damaged file");
         }
-        if (!engine.loading().awaitsSnapshot()) {
-            replica.recheck(engine, "its snapshot is damaged");
-        } else if (ticks++ % TICKS_BETWEEN_TRIES == 0) {
+        if (restored != Restorer.Outcome.IDLE) {
+            failedMends.set(0);
+        }
+        if (restored == Restorer.Outcome.IDLE
+                && failedMends.get() >= TRIES_BEFORE_MAKING_DO
+                && !copying.get()
+                && replica.restorer().mayMakeDo()) {
+            replica.reopen(
+                    engine, "no peer has a sound snapshot, so it goes on with its own", replica.restorer()::makeDoNext);
+        } else if (damaged && restored != Restorer.Outcome.SOUND && ticks++ % TICKS_BETWEEN_TRIES == 0) {
             inTurn(engine, () -> mend(engine));
         }
     }
@@ -85,7 +96,7 @@ final class SnapshotFetcher {
     private void install(Engine engine, Peers.SnapshotOffer offer) throws IOException {
         Manifest manifest = offer.manifest();
         Path draft = new SnapshotCopy(replica.host().peers(), offer, engine.snapshots()).run();
-        if (lacks(engine, manifest) || engine.loading().awaitsSnapshot()) {
+        if (lacks(engine, manifest) || engine.snapshots().damagedFile() != null) {
             // A log that holds the snapshot's last entry may go on to later ones that this replica has acknowledged.
             replica.restartIfRunning(engine, () -> {
                 boolean replacesLog = !engine.holds(manifest.last());
@@ -115,34 +126,39 @@ final class SnapshotFetcher {
                 }
             }
         }
+        failedMends.incrementAndGet();
         throw failure;
     }
 
     private void mendFrom(Engine engine, String node) throws IOException {
-        Bytes question = Json.encode(new Peers.Question(replica.group()));
-        Bytes reply = replica.host()
+        Manifest manifest = replica.host()
                 .peers()
-                .call(node, Peers.SOUND_SNAPSHOT, Peers.PROMPT, question)
-                .join();
-        Manifest manifest = Json.decode(reply, Peers.SoundSnapshot.class).manifest();
+                .soundSnapshot(node, replica.group())
+                .join()
+                .manifest();
         var offer = manifest == null ? null : new Peers.SnapshotOffer(replica.group(), replica.id(), node, manifest);
         long index = manifest == null ? -1 : manifest.last().index();
         Snapshots snapshots = engine.snapshots();
-        if (offer != null && index > snapshots.last().index()) {
+        long own = snapshots.last().index();
+        long first = firstIndex(engine);
+        if (offer != null && index > own) {
             install(engine, offer);
         } else {
             // Replicas trim at different entries, so the peer also gives those between its snapshot and this log.
             Path entries = snapshots.newDraft();
             Path draft = entries;
             try {
-                var between = new PeerEntries(replica, node).copy(index + 1, firstIndex(engine) - 1, entries);
+                var between = new PeerEntries(replica, node).copy(index + 1, first - 1, entries);
                 if (offer != null) {
                     draft = new SnapshotCopy(replica.host().peers(), offer, snapshots).run();
                 }
                 Path copied = draft;
                 replica.restartIfRunning(engine, () -> {
-                    engine.stored().archive().add(between);
-                    snapshots.replace(copied, manifest);
+                    // One that makes do may have trimmed its log meanwhile.
+                    if (firstIndex(engine) == first && snapshots.last().index() == own) {
+                        engine.stored().archive().add(between);
+                        snapshots.replace(copied, manifest);
+                    }
                 });
             } finally {
                 Disk.delete(entries);

@@ -70,9 +70,6 @@ final class SnapshotKeeper {
         try {
             Manifest manifest = snapshots.describe(draft, last, configuration);
             replica.whileRunning(engine, () -> {
-                if (snapshots.damagedFile() != null) {
-                    throw new IOException("it may share a damaged file with the last one");
-                }
                 snapshots.publish(draft, manifest, false);
                 if (!snapshots.isBeingCopied()) {
                     engine.division().getRaftLog().purge(snapshots.last().index());
@@ -140,9 +137,8 @@ final class SnapshotKeeper {
                 DamageException.require(e);
             }
         }
-        if (!snapshots.isIntact(request.index()) && !engine.loading().awaitsSnapshot()) {
-            replica.recheck(engine, "its snapshot is damaged");
-        }
+        // If it is not, the fetcher takes it from here.
+        boolean unused = snapshots.isIntact(request.index());
         return Bytes.EMPTY;
     }
 }

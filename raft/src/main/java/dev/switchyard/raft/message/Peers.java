@@ -66,6 +66,12 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
                 : rpc.call(address, method, timeout, body);
     }
 
+    /** Fails if that node knows its snapshot to be damaged. */
+    public CompletableFuture<SoundSnapshot> soundSnapshot(String node, GroupId group) {
+        return call(node, SOUND_SNAPSHOT, PROMPT, Json.encode(new Question(group)))
+                .thenApply(reply -> Json.decode(reply, SoundSnapshot.class));
+    }
+
     /** What these nodes hold of a group. Those that do not answer add nothing. */
     public CompletableFuture<List<Report>> reports(GroupId group, Collection<String> nodes) {
         return reports(new Question(group), nodes);

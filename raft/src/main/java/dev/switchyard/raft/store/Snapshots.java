@@ -11,14 +11,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -98,7 +101,7 @@ public final class Snapshots {
      */
     public @Nullable String damagedFile() {
         Flaw known = flaw;
-        return known != null && known.index() == last().index() ? known.file() : null;
+        return known != null && known.index() >= last().index() ? known.file() : null;
     }
 
     /** Throws unless a file passes the checksums that it carries itself. */
@@ -135,28 +138,50 @@ public final class Snapshots {
         if (manifest == null || manifest.last().index() != index) {
             return true;
         }
-        for (int i = 0; i < manifest.files().size() && damagedFile() == null; i++) {
-            Manifest.Part part = manifest.files().get(i);
-            try {
-                if (sizeOnly.test(part.name())) {
-                    part.checkSizeIn(filesOf(index));
-                } else {
-                    part.checkIn(filesOf(index));
-                    check(filesOf(index).resolve(part.name()));
-                }
-            } catch (IOException e) {
-                DamageException.require(e);
-                if (index != last().index()) {
-                    return true;
-                }
-                LOG.warn(
-                        "{} is damaged; it will come from a peer: {}",
-                        filesOf(index).resolve(part.name()),
-                        e.toString());
-                flaw = new Flaw(index, part.name());
+        for (Manifest.Part part : manifest.files()) {
+            if (damagedFile() == null) {
+                inspect(index, part, sizeOnly.test(part.name()));
             }
         }
         return damagedFile() == null;
+    }
+
+    /** Reads one file of a snapshot, and notes if it is damaged. */
+    public void inspect(long index, Manifest.Part part, boolean sizeOnly) throws IOException {
+        IOException damage = damageIn(index, part, sizeOnly);
+        if (damage != null && index == last().index()) {
+            LOG.warn(
+                    "{} is damaged; it will come from a peer: {}",
+                    filesOf(index).resolve(part.name()),
+                    damage.toString());
+            flaw = new Flaw(index, part.name());
+        }
+    }
+
+    /** Whether all the files of the latest snapshot are intact, apart from those that the predicate names. */
+    public boolean isIntactBut(Predicate<String> excused) throws IOException {
+        Manifest manifest = Objects.requireNonNull(latest);
+        for (Manifest.Part part : manifest.files()) {
+            if (!excused.test(part.name()) && damageIn(manifest.last().index(), part, false) != null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private @Nullable IOException damageIn(long index, Manifest.Part part, boolean sizeOnly) throws IOException {
+        try {
+            if (sizeOnly) {
+                part.checkSizeIn(filesOf(index));
+            } else {
+                part.checkIn(filesOf(index));
+                check(filesOf(index).resolve(part.name()));
+            }
+            return null;
+        } catch (IOException e) {
+            DamageException.require(e);
+            return e;
+        }
     }
 
     @Nullable
@@ -214,24 +239,36 @@ public final class Snapshots {
     /** Checks, sums and syncs a draft's files, except those that the latest snapshot links to as well. */
     public Manifest describe(Path draft, Position last, LogEntryProto configuration) throws IOException {
         Manifest before = latest;
-        Map<String, Manifest.Part> known = new HashMap<>();
+        // By the file, since a machine may link one under a new name. Summing it again would vouch for later damage.
+        Map<Object, Manifest.Part> known = new HashMap<>();
         if (before != null) {
-            before.files().forEach(part -> known.put(part.name(), part));
+            for (Manifest.Part part : before.files()) {
+                known.put(keyOf(filesOf(before.last().index()).resolve(part.name())), part);
+            }
         }
         List<Manifest.Part> parts = new ArrayList<>();
         for (Path file : Disk.list(filesIn(draft))) {
-            Manifest.Part part = known.get(file.getFileName().toString());
-            if (before == null
-                    || part == null
-                    || !Files.isSameFile(file, filesOf(before.last().index()).resolve(part.name()))) {
+            Manifest.Part linked = known.get(keyOf(file));
+            if (linked != null) {
+                parts.add(new Manifest.Part(file.getFileName().toString(), linked.size(), linked.crc32c()));
+            } else {
                 Disk.sync(file);
-                part = Manifest.Part.of(file);
+                parts.add(Manifest.Part.of(file));
                 // After the sum is taken, so that it cannot vouch for damage.
                 check(file);
             }
-            parts.add(part);
         }
         return new Manifest(last, configuration.toByteArray(), parts);
+    }
+
+    /** What all the names of one file have in common. */
+    private static Object keyOf(Path file) throws IOException {
+        try {
+            return Objects.requireNonNullElse(
+                    Files.readAttributes(file, BasicFileAttributes.class).fileKey(), file);
+        } catch (NoSuchFileException absent) {
+            return file;
+        }
     }
 
     /**
@@ -244,12 +281,19 @@ public final class Snapshots {
             Disk.delete(draft);
             return;
         }
-        Path damaged = damagedFile() == null ? null : pathOf(last().index());
+        long before = last().index();
+        String damaged = damagedFile();
+        boolean inherits = damaged != null
+                && keyOf(filesOf(before).resolve(damaged))
+                        .equals(keyOf(filesIn(draft).resolve(damaged)));
         finish(draft, manifest, replacesLog);
         Disk.rename(draft, pathOf(manifest.last().index()));
+        flaw = damaged != null && inherits ? new Flaw(manifest.last().index(), damaged) : null;
         latest = manifest;
-        if (damaged != null) {
-            aside.take(damaged);
+        if (inherits) {
+            Disk.delete(pathOf(before));
+        } else if (damaged != null) {
+            aside.take(pathOf(before));
         }
     }
 

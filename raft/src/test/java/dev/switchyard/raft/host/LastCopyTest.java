@@ -89,6 +89,25 @@ class LastCopyTest {
         hosts.assertAllHeldBy(ABC);
     }
 
+    @Test
+    void whenEverySnapshotIsDamagedMachinesThatCanBearItGoOnButAreNotCurrent() throws IOException {
+        ABC.forEach(name -> hosts.machine(name).trimKeeping(5).join());
+        hosts.stopAll();
+        for (String name : ABC) {
+            DamageTest.flip(bulkOf(name));
+            hosts.hindrances(name).bearsDamage = true;
+        }
+        startAll();
+
+        hosts.append(3, 100);
+        await("it has applied all", () -> hosts.machine(second).texts().containsAll(hosts.acknowledged()));
+        assertThat(ABC).noneMatch(name -> hosts.status(name).current());
+
+        // This snapshot has a new bulk, as when the damaged file has expired.
+        hosts.machine(second).trimKeeping(1).join();
+        hosts.assertAllHeldBy(ABC);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"manifest", "files/bulk"})
     void aSnapshotThatCannotBeOpenedStopsTheNodeAndIsLeftAlone(String name) throws Exception {

@@ -46,6 +46,7 @@ final class ListMachine implements ReplicatedMachine {
         volatile boolean checksBulk;
 
         volatile byte bulkByte;
+        volatile boolean bearsDamage;
     }
 
     ListMachine(Replica replica, Hindrances hindrances) {
@@ -56,6 +57,11 @@ final class ListMachine implements ReplicatedMachine {
     @Override
     public boolean checksOnRead(String fileName) {
         return hindrances.checkedOnRead.contains(fileName);
+    }
+
+    @Override
+    public boolean bearsDamage(String fileName) {
+        return hindrances.bearsDamage && fileName.equals("bulk");
     }
 
     @Override

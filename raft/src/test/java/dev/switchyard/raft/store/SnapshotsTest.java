@@ -81,6 +81,34 @@ class SnapshotsTest {
         assertThat(snapshots.isUnchecked()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"table-1", "renamed"})
+    void aFileThatTheNextSnapshotLinksKeepsItsChecksumUnderAnyName(String name) throws IOException {
+        damage(10, "table-1");
+
+        publishLinking("table-1", name);
+
+        assertThat(snapshots.isIntact(20)).isFalse();
+    }
+
+    @Test
+    void knownDamageStaysKnownInASnapshotThatLinksTheFile() throws IOException {
+        damage(10, "table-1");
+        snapshots.load();
+
+        publishLinking("table-1", "table-1");
+
+        assertThat(snapshots.damagedFile()).isEqualTo("table-1");
+    }
+
+    private void publishLinking(String file, String name) throws IOException {
+        Path draft = snapshots.newDraft();
+        Files.createLink(
+                Snapshots.filesIn(draft).resolve(name), snapshots.filesOf(10).resolve(file));
+        snapshots.publish(
+                draft, snapshots.describe(draft, new Position(1, 20), LogEntryProto.getDefaultInstance()), false);
+    }
+
     private void loadPuttingOffTables() throws IOException {
         snapshots.load(name -> name.startsWith("table-"));
     }

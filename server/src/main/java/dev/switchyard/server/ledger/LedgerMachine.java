@@ -61,6 +61,10 @@ final class LedgerMachine implements ReplicatedMachine {
     private record Open(
             LedgerState state, WriteBehindStore sealed, RowSpace space, DiskRowFiles files, LedgerSnapshot snapshots) {}
 
+    private interface History {
+        RocksSealedStore open() throws IOException;
+    }
+
     private final GroupId group;
     private final Path folder;
     private final Settings settings;
@@ -106,9 +110,23 @@ final class LedgerMachine implements ReplicatedMachine {
 
     @Override
     public void restore(@Nullable Path snapshot, long index) {
+        restore(snapshot, () -> RocksSealedStore.open(folder, snapshot));
+    }
+
+    @Override
+    public boolean bearsDamage(String fileName) {
+        return RocksSealedStore.checksOnRead(fileName);
+    }
+
+    @Override
+    public void restoreDamaged(Path snapshot, long index) {
+        restore(snapshot, () -> RocksSealedStore.openDamaged(folder, snapshot));
+    }
+
+    private void restore(@Nullable Path snapshot, History history) {
         loop.await(() -> {
             shut();
-            WriteBehindStore sealed = new WriteBehindStore(RocksSealedStore.open(folder, snapshot));
+            WriteBehindStore sealed = new WriteBehindStore(history.open());
             DiskRowFiles files = new DiskRowFiles(folder.resolve("rows"), snapshot, Loop::nowMs);
             RowSpace space = new RowSpace(files, node.memory.merges()::execute);
             LedgerState state = new LedgerState(

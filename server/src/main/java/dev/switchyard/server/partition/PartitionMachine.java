@@ -87,6 +87,11 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     @Override
+    public boolean bearsDamage(String fileName) {
+        return checksOnRead(fileName);
+    }
+
+    @Override
     public void check(Path file) throws IOException {
         DiskIdentityStore.check(file, folder);
     }
