@@ -37,7 +37,7 @@ public final class ClientBuilder {
     private Duration giveUpAfter = Duration.ofMinutes(5);
     private Duration connectTimeout = Duration.ofSeconds(10);
     private boolean backfill;
-    private boolean waitForStalledLogs;
+    private boolean waitForStalledLogs = true;
 
     ClientBuilder() {}
 
@@ -98,8 +98,8 @@ public final class ClientBuilder {
     }
 
     /**
-     * By default, when memory is full, the events of a log that has not answered for 5 seconds end as {@code UNKNOWN}, so
-     * that other logs' events go on. With true, {@code send} blocks instead, which suits a source that can wait.
+     * By default, {@code send} blocks when memory is full. With false, the events of a log that has not answered for 5 seconds
+     * end as {@code UNKNOWN} instead, so that other logs' events go on.
      */
     public ClientBuilder waitForStalledLogs(boolean enabled) {
         waitForStalledLogs = enabled;

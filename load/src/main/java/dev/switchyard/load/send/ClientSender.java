@@ -25,8 +25,7 @@ public final class ClientSender implements Sender {
                 : new UsageEventWriter(population)::write);
         ClientBuilder builder = SwitchyardClient.builder()
                 .endpoints(endpoints)
-                .giveUpAfter(Duration.ofDays(1))
-                .waitForStalledLogs(true);
+                .giveUpAfter(Duration.ofDays(1));
         client = (flatOut ? builder.memoryBytes(FLAT_OUT_BYTES) : builder).connect();
     }
 

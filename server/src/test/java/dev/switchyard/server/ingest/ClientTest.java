@@ -1,4 +1,5 @@
 package dev.switchyard.server.ingest;
+import java.util.concurrent.TimeUnit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -139,10 +140,24 @@ class ClientTest extends IngestFixture {
     }
 
     @Test
+    void byDefaultAStalledLogMakesTheSenderWaitAndCostsNoEvent() throws Exception {
+        first.ingress = (log, events) -> log == 0 ? answer(Outcome.NOT_LEADER) : first.judge(log, events);
+        CompletableFuture.delayedExecutor(8, TimeUnit.SECONDS).execute(() -> first.ingress = first::judge);
+
+        try (SwitchyardClient client = cluster.client().memoryBytes(200_000).connect()) {
+            for (int from = 0; from < 30_000; from += 500) {
+                client.send(batch(from, from + 500));
+            }
+        }
+
+        assertThat(cluster.accepted.size()).isEqualTo(30_000);
+    }
+
+    @Test
     void aStalledLogGivesUpItsMemorySoThatTheOthersGoOn() throws Exception {
         first.ingress = (log, events) -> log == 0 ? answer(Outcome.NOT_LEADER) : first.judge(log, events);
         List<CompletableFuture<BatchResult>> results = new ArrayList<>();
-        SwitchyardClient client = cluster.client().memoryBytes(200_000).connect();
+        SwitchyardClient client = cluster.client().memoryBytes(200_000).waitForStalledLogs(false).connect();
         for (int from = 0; from < 30_000; from += 500) {
             results.add(client.send(batch(from, from + 500)));
         }
