@@ -23,9 +23,7 @@ public final class ClientSender implements Sender {
         writers = ThreadLocal.withInitial(() -> population.fields() == Shape.Fields.BARE
                 ? new BinaryEventWriter(names)::write
                 : new UsageEventWriter(population)::write);
-        ClientBuilder builder = SwitchyardClient.builder()
-                .endpoints(endpoints)
-                .giveUpAfter(Duration.ofDays(1));
+        ClientBuilder builder = SwitchyardClient.builder().endpoints(endpoints).giveUpAfter(Duration.ofDays(1));
         client = (flatOut ? builder.memoryBytes(FLAT_OUT_BYTES) : builder).connect();
     }
 

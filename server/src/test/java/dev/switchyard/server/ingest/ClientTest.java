@@ -1,5 +1,4 @@
 package dev.switchyard.server.ingest;
-import java.util.concurrent.TimeUnit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -157,7 +157,8 @@ class ClientTest extends IngestFixture {
     void aStalledLogGivesUpItsMemorySoThatTheOthersGoOn() throws Exception {
         first.ingress = (log, events) -> log == 0 ? answer(Outcome.NOT_LEADER) : first.judge(log, events);
         List<CompletableFuture<BatchResult>> results = new ArrayList<>();
-        SwitchyardClient client = cluster.client().memoryBytes(200_000).waitForStalledLogs(false).connect();
+        SwitchyardClient client =
+                cluster.client().memoryBytes(200_000).waitForStalledLogs(false).connect();
         for (int from = 0; from < 30_000; from += 500) {
             results.add(client.send(batch(from, from + 500)));
         }
