@@ -28,6 +28,7 @@ final class JsonValues {
     private static final class Parser {
         /** Whatever was accepted must be readable, and Jackson's own limits are lower. */
         private static final JsonFactory JSON = JsonFactory.builder()
+                .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
                 .streamReadConstraints(StreamReadConstraints.builder()
                         .maxNameLength(EventFormat.MAX_REST_BYTES)
                         .maxNumberLength(EventFormat.MAX_REST_BYTES)
@@ -48,7 +49,7 @@ final class JsonValues {
                             .replaceAll(escape -> escape.group(1) == null ? "$0" : "\uFFFD")));
                 }
             } catch (IOException e) {
-                throw new UncheckedIOException("the event's data is not JSON", e);
+                throw new UncheckedIOException("the event's data cannot be read: " + e.getMessage(), e);
             }
         }
 

@@ -2,14 +2,19 @@ package dev.switchyard.core.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Json;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EventViewTest {
@@ -23,6 +28,21 @@ class EventViewTest {
                 RandomEvents.block(new BlockWriter(RandomEvents.KEY), List.of(sample), true, new Fingerprints()));
         reader.next();
         assertThat(new EventView(reader).data()).isEqualTo(Map.of(key, new BigDecimal(number)));
+    }
+
+    /** Jackson's hash of a long name only adds up its later bytes, so these collide under every seed. */
+    @Test
+    void aJobAndTheListOfRefusalsCanReadManyKeysThatDifferOnlyAtTheirEnds() {
+        String rest = IntStream.range(0, 1_500)
+                .mapToObj(i -> "\"/data/shards/%03d/%03d/%03d\":1".formatted(i / 100, i / 10 % 10, i % 10))
+                .collect(Collectors.joining(",", "{\"data\":{", "}}"));
+        var sample = new RandomEvents.Sample("t", "m", "s", "1", EventFormat.nanos(RandomEvents.NOW_S, 0), null, rest);
+        BlockReader reader = BlockReader.alone(
+                RandomEvents.block(new BlockWriter(RandomEvents.KEY), List.of(sample), true, new Fingerprints()));
+        reader.next();
+
+        assertThat(new EventView(reader).data()).hasSize(1_500);
+        assertThat(Json.decode(Bytes.utf8(rest), JsonNode.class).get("data")).hasSize(1_500);
     }
 
     @Test
