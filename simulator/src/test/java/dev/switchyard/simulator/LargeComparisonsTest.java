@@ -7,15 +7,19 @@ import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.node.MemorySealedStore;
@@ -24,7 +28,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +87,43 @@ class LargeComparisonsTest {
                 .isEqualTo(restarting.reads().summary().comparisons())
                 .extracting(Comparison::differing)
                 .containsExactly(TENANTS);
+    }
+
+    @Test
+    void aShadowsLongDimensionsAreKeptInLittleRoom() {
+        timeline = timeline.withEpoch(V1, V2, SETTINGS);
+
+        runThrough(3, Lane.owner("v1"), longRows(1), Lane.shadowOf("v2"), longRows(2));
+
+        requireBrief(slow.reads().summary().comparisons());
+    }
+
+    @Test
+    void soAreAGuards() {
+        timeline = timeline.withEpoch(V2, Map.of(), GUARD, null, SETTINGS);
+
+        runThrough(3, GUARD.baseLane(), longRows(1), Lane.owner("v2"), longRows(2));
+
+        requireBrief(slow.reads().summary().sealing().comparisons());
+        assertThat(Json.encode(slow.reads().summary()).length()).isLessThan(64 * 1024);
+    }
+
+    private static void requireBrief(List<Comparison> kept) {
+        assertThat(kept).extracting(Comparison::differing).containsExactly(100);
+        assertThat(Json.encode(kept).length()).isLessThan(40 * 1024);
+        assertThat(kept.get(0).largest().get(0).detail()).startsWith("d0=").endsWith("…");
+    }
+
+    /** JSON spells each of these characters in six bytes. */
+    private static Bytes longRows(long amount) {
+        TreeMap<String, String> dimensions = new TreeMap<>();
+        IntStream.range(0, 8).forEach(i -> dimensions.put("d" + i, "\u0001".repeat(1_000)));
+        RowTable table = new RowTable();
+        for (int i = 0; i < 100; i++) {
+            Bytes series = new RowKey("calls", Aggregate.SUM, dimensions, null).seriesOf("t" + i);
+            table.add(series.array(), series.offset(), series.length(), 1, new Amount().set(amount, 0));
+        }
+        return table.encode();
     }
 
     private void runThrough(int second, Lane one, Bytes rows, Lane other, Bytes otherRows) {

@@ -59,7 +59,9 @@ final class Findings {
                         Finding::window, LinkedHashMap::new, Collectors.mapping(Finding::part, Collectors.toList())))
                 .values()
                 .stream()
-                .map(ofWindow -> Differences.join(ofWindow, LISTED_DIFFERENCES))
+                .map(ofWindow -> ofWindow.size() == 1
+                        ? ofWindow.get(0)
+                        : Differences.join(ofWindow, LISTED_DIFFERENCES).brief())
                 .toList();
     }
 

@@ -185,7 +185,8 @@ final class Shadows {
         RunSet owners = each.owners.rows();
         RunSet shadow = each.shadow.rows();
         Supplier<Comparison> work =
-                () -> Differences.between(window, epoch, version, asOfS, owners, shadow, LISTED_DIFFERENCES);
+                () -> Differences.between(window, epoch, version, asOfS, owners, shadow, LISTED_DIFFERENCES)
+                        .brief();
         return each.balance.allRows > 2L * Differences.MOST_ROWS_AT_ONCE ? space.later(work) : Later.done(work.get());
     }
 
@@ -203,7 +204,7 @@ final class Shadows {
     }
 
     private void finish(Comparison comparison) {
-        finish(Lane.shadowOf(comparison.version()), Later.done(comparison));
+        finish(Lane.shadowOf(comparison.version()), Later.done(comparison.brief()));
     }
 
     private void finish(Lane lane, Later<Comparison> result) {
@@ -237,7 +238,7 @@ final class Shadows {
     }
 
     void read(Decoder in) {
-        in.getList(each -> each.getJson(Comparison.class)).forEach(this::finish);
+        in.getList(each -> each.getJson(Comparison.class).brief()).forEach(this::finish);
         pending.addAll(in.getList(each -> new Pending(
                 each.getJson(Window.class),
                 each.getJson(Lane.class),

@@ -31,7 +31,8 @@ final class ReplicaHandle implements Replica {
     @Override
     public CompletableFuture<Void> append(Bytes entry, Bytes hint) {
         if (entry.length() > MAX_ENTRY_BYTES) {
-            // Ratis would answer by stepping down.
+            // Ratis would answer by stepping down. Callers take this for a doubt and try again, so it is logged here.
+            LOG.error("{} cannot log an entry of {} bytes", replica.group(), entry.length());
             return CompletableFuture.failedFuture(new IllegalArgumentException(
                     "an entry of " + entry.length() + " bytes is over the limit of " + MAX_ENTRY_BYTES));
         }

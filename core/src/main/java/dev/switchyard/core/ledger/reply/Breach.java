@@ -7,4 +7,8 @@ package dev.switchyard.core.ledger.reply;
  * @param epoch the newest that the reporting group had, so that word from before a repair can be told apart
  * @param comparison with only its largest difference listed
  */
-public record Breach(long guard, long epoch, Comparison comparison) {}
+public record Breach(long guard, long epoch, Comparison comparison) {
+    public Breach {
+        comparison = comparison.brief();
+    }
+}

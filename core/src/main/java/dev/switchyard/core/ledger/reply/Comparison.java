@@ -1,7 +1,9 @@
 package dev.switchyard.core.ledger.reply;
 
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,23 @@ public record Comparison(
         int forbidden,
         double largestShare,
         List<Difference> largest) {
+    private static final int KEPT_BYTES = 32 * 1024;
+    private static final int KEPT_DETAIL_CODE_POINTS = 300;
+
+    /**
+     * As the ledger keeps it. Senders choose the names in the list, and it travels in log entries, snapshots and every
+     * summary, so it is bounded in bytes. The first difference is always listed.
+     */
+    public Comparison brief() {
+        List<Difference> kept = new ArrayList<>();
+        int bytes = 0;
+        for (int i = 0; i < largest.size() && bytes < KEPT_BYTES; i++) {
+            kept.add(largest.get(i).brief());
+            bytes += Json.encode(kept.get(i)).length();
+        }
+        return listing(kept);
+    }
+
     public Comparison listing(int limit) {
         return listing(largest.subList(0, Math.min(limit, largest.size())));
     }
@@ -60,5 +79,13 @@ public record Comparison(
             long otherCount,
             BigDecimal otherSum,
             @Nullable String detail,
-            boolean allowed) {}
+            boolean allowed) {
+        private Difference brief() {
+            if (detail == null || detail.codePointCount(0, detail.length()) <= KEPT_DETAIL_CODE_POINTS) {
+                return this;
+            }
+            String cut = detail.substring(0, detail.offsetByCodePoints(0, KEPT_DETAIL_CODE_POINTS - 1)) + "…";
+            return new Difference(tenant, meter, owner, ownerCount, ownerSum, otherCount, otherSum, cut, allowed);
+        }
+    }
 }

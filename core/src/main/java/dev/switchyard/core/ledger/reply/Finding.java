@@ -8,6 +8,10 @@ import dev.switchyard.protocol.Window;
  * @param number counts that shard's findings from 1
  */
 public record Finding(int shard, long number, Comparison part) {
+    public Finding {
+        part = part.brief();
+    }
+
     public Window window() {
         return part.window();
     }
