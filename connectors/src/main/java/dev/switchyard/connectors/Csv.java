@@ -16,7 +16,8 @@ public final class Csv {
      */
     public static String defuse(String text) {
         char first = text.isEmpty() ? 'a' : text.charAt(0);
-        boolean risky = FORMULA_STARTS.indexOf(first) >= 0 || first <= ' ' || first == '\'';
+        boolean risky =
+                FORMULA_STARTS.indexOf(first) >= 0 || first == ' ' || Character.isISOControl(first) || first == '\'';
         return risky ? "'" + text : text;
     }
 }

@@ -238,8 +238,8 @@ public final class Node implements AutoCloseable {
         List<Route> routes = new ArrayList<>(List.of(audits.route()));
         routes.add(AdjustmentsRoute.of(ledger.adjustments(), readers.prompt()));
         routes.add(BacklogRoute.of(ledger, caller, readers.prompt()));
-        routes.add(keep(new RestateRoute(settings, control, ledger, caller, readers.bulk()))
-                .route());
+        routes.addAll(keep(new RestateRoute(settings, control, ledger, caller, readers.bulk()))
+                .routes());
         routes.add(new LateBilling(ingest.refusals(), ingest.gateway()).route());
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.RestatedSpan;
+import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
@@ -52,6 +54,16 @@ class AdjustmentBookTest {
         take(restated(0, row("a", Aggregate.SUM, 10), row("a", Aggregate.SUM, 3)));
 
         assertThat(shown(0, null)).containsExactly("1 a backfill 1", "2 a restated -7");
+    }
+
+    @Test
+    void aSpanIsUnfinishedFromItsFirstPieceUntilARunThatCoversItEnds() {
+        take(List.of(RestatedSpans.beginningAPiece(60, 180), RestatedSpans.finishing(120, 180)));
+        assertThat(new RestatedSpans(store).all()).containsExactly(new RestatedSpan(60, 180, 1, false));
+
+        take(List.of(RestatedSpans.beginningAPiece(60, 180), RestatedSpans.finishing(0, 180)));
+        assertThat(new RestatedSpans(store).all()).containsExactly(new RestatedSpan(60, 180, 2, true));
+        assertThat(book.view().newest()).isZero();
     }
 
     @Test

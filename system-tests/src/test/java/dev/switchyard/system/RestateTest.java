@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -73,7 +74,23 @@ class RestateTest {
         assertThat(recorded(restate(large, "bad"))).isZero();
         assertThat(recorded(restate(large, "v1", "--dry-run"))).isEqualTo(401);
         assertThat(biller.adjustments(null)).hasSize(2);
-        assertThat(recorded(restate(large, "v1"))).isEqualTo(401);
+        CompletableFuture<Cli> running = CompletableFuture.supplyAsync(() -> restate(large, "v1"));
+        while (!running.isDone()) {
+            Cli export = CLUSTER.run("export", "--from", start(large), "--to", end(large));
+            if (export.exitCode() == 0) {
+                assertThat(export.stdout()
+                                .lines()
+                                .filter(row -> row.contains(",1,15,"))
+                                .count())
+                        .as("an export has every tenant's old sum, or none")
+                        .isIn(199L, 0L);
+            } else {
+                assertThat(export.stderr()).contains("`restate");
+            }
+        }
+        assertThat(recorded(running.join())).isEqualTo(401);
+        CLUSTER.run("export", "--from", start(large), "--to", end(large)).exits(0);
+        restate(large, "v1", "--abandon").exits(0);
         assertThat(recorded(restate(large, "v1"))).isZero();
 
         assertThat(biller.invoice("tenant-0", large)).isEqualTo("calls 1 15 / calls 2 3.5");

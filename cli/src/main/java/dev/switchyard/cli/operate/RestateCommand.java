@@ -1,11 +1,13 @@
 package dev.switchyard.cli.operate;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.server.audit.RestateReport;
 import java.time.Duration;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,10 +37,21 @@ public final class RestateCommand extends ClusterCommand {
     @Option(names = "--dry-run", description = "Only show the differences.")
     private boolean dryRun;
 
+    @Option(names = "--abandon", description = "Leave a run that failed half done, so that exports go on.")
+    private boolean abandon;
+
     @Override
     public Integer call() {
-        String query = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip()) + "&with="
-                + ClusterApi.escape(version) + "&dry_run=" + dryRun;
+        String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip());
+        if (abandon) {
+            if (dryRun) {
+                throw Failure.wrongCall("give --abandon or --dry-run, not both");
+            }
+            return out.result(
+                    Map.of("spans", connect().postOnce("/v1/restate/abandon" + span, Duration.ofSeconds(30))),
+                    "Exports no longer wait for a restatement within this span. Its windows stay as they are.");
+        }
+        String query = span + "&with=" + ClusterApi.escape(version) + "&dry_run=" + dryRun;
         JsonNode reply = connect().postOnce("/v1/restate" + query, TIMEOUT);
         RestateReport report = Operator.convert(reply, RestateReport.class);
         return out.result(reply, summary(report) + differences(report));

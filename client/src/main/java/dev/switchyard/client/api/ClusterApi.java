@@ -34,8 +34,7 @@ public final class ClusterApi {
     private static final byte[] NO_BODY = {};
     private static final ObjectReader ROWS = Json.MAPPER.readerFor(Row.class);
 
-    /** A node sorts a large reply before it begins to send it. */
-    private static final Duration LARGE_REPLY_WAIT = Duration.ofMinutes(5);
+    private static final Duration STALL_LIMIT = Duration.ofMinutes(1);
 
     private final HttpCalls calls;
     private final Duration patience;
@@ -47,7 +46,7 @@ public final class ClusterApi {
 
     /** @param connectTimeout for a new connection to one node, its TLS handshake included */
     public ClusterApi(Endpoints endpoints, Duration connectTimeout) {
-        this(new HttpCalls(endpoints, connectTimeout), Duration.ofSeconds(10), Duration.ofSeconds(10));
+        this(new HttpCalls(endpoints, connectTimeout, STALL_LIMIT), Duration.ofSeconds(10), Duration.ofSeconds(10));
     }
 
     private ClusterApi(HttpCalls calls, Duration patience, Duration timeout) {
@@ -87,17 +86,17 @@ public final class ClusterApi {
 
     /** Like {@link #post}, with any method and body. */
     public <T> T send(String method, String path, String contentType, byte[] body, Class<T> type) {
-        HttpCalls.Call call = new HttpCalls.Call(method, path, contentType, body, false, timeout);
+        HttpCalls.Call call = new HttpCalls.Call(method, path, contentType, body, false, timeout, false);
         return calls.send(call, patience, reply -> Json.MAPPER.readValue(reply, type));
     }
 
     public byte[] getBytes(String path) {
-        return read(path, Duration.ZERO, InputStream::readAllBytes);
+        return readLarge(path, Duration.ZERO, InputStream::readAllBytes);
     }
 
     /** Saves a reply of any size, in place of what the file holds. */
     public void download(String path, Path file) {
-        read(path, LARGE_REPLY_WAIT, body -> {
+        readLarge(path, Duration.ZERO, body -> {
             try (OutputStream out = Files.newOutputStream(file)) {
                 return body.transferTo(out);
             }
@@ -106,7 +105,7 @@ public final class ClusterApi {
 
     /** Posts bytes that do no harm if they arrive twice, so it goes on to the next node whatever the failure. */
     public <T> T postRepeatable(String path, byte[] body, Class<T> type) {
-        HttpCalls.Call call = new HttpCalls.Call("POST", path, "application/octet-stream", body, true, timeout);
+        HttpCalls.Call call = new HttpCalls.Call("POST", path, "application/octet-stream", body, true, timeout, false);
         return calls.send(call, patience, reply -> Json.MAPPER.readValue(reply, type));
     }
 
@@ -121,7 +120,10 @@ public final class ClusterApi {
     /** The windows of one size that start in {@code [from, to)}. */
     public Usage usage(String tenant, long sizeS, Instant from, Instant to) {
         String query = "?window=" + Durations.format(sizeS) + "&from=" + from + "&to=" + to;
-        return get("/v1/tenants/" + escape(tenant) + "/usage" + query, Usage.class);
+        return readLarge(
+                "/v1/tenants/" + escape(tenant) + "/usage" + query,
+                Duration.ZERO,
+                body -> Json.MAPPER.readValue(body, Usage.class));
     }
 
     /** Waits up to {@code wait} if there are no changes after the position. */
@@ -161,7 +163,7 @@ public final class ClusterApi {
      */
     public WindowState streamWindow(
             Window window, Map<String, String> filter, Duration wait, Supplier<Consumer<Row>> sinks) {
-        return read(windowQuery(window, filter, wait), wait, body -> parseWindow(body, sinks.get()));
+        return readLarge(windowQuery(window, filter, wait), wait, body -> parseWindow(body, sinks.get()));
     }
 
     private static String windowQuery(Window window, Map<String, String> filter, Duration wait) {
@@ -172,7 +174,13 @@ public final class ClusterApi {
     }
 
     private <T> T read(String path, Duration wait, HttpCalls.BodyReader<T> reader) {
-        return calls.send(new HttpCalls.Call("GET", path, JSON, NO_BODY, true, timeout.plus(wait)), patience, reader);
+        return calls.send(
+                new HttpCalls.Call("GET", path, JSON, NO_BODY, true, timeout.plus(wait), false), patience, reader);
+    }
+
+    private <T> T readLarge(String path, Duration wait, HttpCalls.BodyReader<T> reader) {
+        return calls.send(
+                new HttpCalls.Call("GET", path, JSON, NO_BODY, true, timeout.plus(wait), true), patience, reader);
     }
 
     private static WindowState parseWindow(InputStream body, Consumer<Row> rows) throws IOException {

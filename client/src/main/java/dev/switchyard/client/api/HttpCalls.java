@@ -2,7 +2,6 @@ package dev.switchyard.client.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.protocol.Json;
-import dev.switchyard.transport.Loops;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -11,22 +10,26 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Sends a request to one node after another, starting with the one that last answered. */
 final class HttpCalls {
-    private static final long BODY_TIMEOUT_MS = 120_000;
+    /** For a node that stays alive, and still never begins a large reply. */
+    private static final Duration LARGE_REPLY_WAIT = Duration.ofHours(1);
+
     private static final long PAUSE_BETWEEN_ROUNDS_MS = 100;
     private static final int MAX_PROBLEM_BYTES = 64 * 1024;
-    private static final ScheduledExecutorService TIMER = Loops.start("switchyard-api-timer");
 
     private final Endpoints endpoints;
     private final HttpClient http;
+    private final Duration stallLimit;
     private final AtomicInteger preferred = new AtomicInteger();
 
     @FunctionalInterface
@@ -37,10 +40,21 @@ final class HttpCalls {
     /**
      * @param repeatable whether it may be sent again after a node may have seen it
      * @param timeout for one node to begin its reply
+     * @param large whether it may take longer, for as long as the node shows that it is alive. A node sorts a large
+     *     reply before it begins to send it.
      */
-    record Call(String method, String path, String contentType, byte[] body, boolean repeatable, Duration timeout) {}
+    record Call(
+            String method,
+            String path,
+            String contentType,
+            byte[] body,
+            boolean repeatable,
+            Duration timeout,
+            boolean large) {}
 
-    HttpCalls(Endpoints endpoints, Duration connectTimeout) {
+    /** @param stallLimit for a pause within a reply */
+    HttpCalls(Endpoints endpoints, Duration connectTimeout, Duration stallLimit) {
+        this.stallLimit = stallLimit;
         this.endpoints = endpoints;
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
@@ -80,31 +94,21 @@ final class HttpCalls {
 
     private <T> T sendTo(URI url, Call call, BodyReader<T> reader) throws InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(call.path()))
-                .timeout(call.timeout())
+                .timeout(call.large() ? call.timeout().plus(LARGE_REPLY_WAIT) : call.timeout())
                 .header("Authorization", "Bearer " + endpoints.token());
         if (!call.method().equals("GET")) {
             request.header("Content-Type", call.contentType())
                     .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()));
         }
         try {
-            HttpResponse<InputStream> reply = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
-            try (InputStream body = reply.body()) {
-                // The request's own timeout ends with the headers, and a node can freeze after them.
-                ScheduledFuture<?> watchdog = TIMER.schedule(
-                        () -> {
-                            body.close();
-                            return null;
-                        },
-                        BODY_TIMEOUT_MS,
-                        TimeUnit.MILLISECONDS);
-                try {
-                    if (reply.statusCode() / 100 != 2) {
-                        throw problem(reply.statusCode(), body.readNBytes(MAX_PROBLEM_BYTES));
-                    }
-                    return reader.read(body);
-                } finally {
-                    watchdog.cancel(false);
+            HttpResponse<InputStream> reply = call.large()
+                    ? sendWhileAlive(url, request.build(), call.timeout())
+                    : http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+            try (InputStream body = new StallGuard(reply.body(), stallLimit)) {
+                if (reply.statusCode() / 100 != 2) {
+                    throw problem(reply.statusCode(), body.readNBytes(MAX_PROBLEM_BYTES));
                 }
+                return reader.read(body);
             }
         } catch (ConnectException | HttpConnectTimeoutException e) {
             throw new ApiException(0, false, "cannot connect to " + url);
@@ -112,6 +116,41 @@ final class HttpCalls {
             throw new ApiException(0, false, "no TLS session with " + url + ": " + e.getMessage());
         } catch (IOException e) {
             throw new ApiException(0, true, "no answer from " + url + ": " + e.getMessage());
+        }
+    }
+
+    /** A node that is frozen from the start is left after {@code timeout}, as with any other call. */
+    private HttpResponse<InputStream> sendWhileAlive(URI url, HttpRequest request, Duration timeout)
+            throws IOException, InterruptedException {
+        Duration half = timeout.dividedBy(2);
+        HttpRequest probe =
+                HttpRequest.newBuilder(url.resolve("/healthz")).timeout(half).build();
+        CompletableFuture<HttpResponse<InputStream>> reply =
+                http.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream());
+        try {
+            while (true) {
+                try {
+                    return reply.get(half.toNanos(), TimeUnit.NANOSECONDS);
+                } catch (TimeoutException e) {
+                    if (!isAlive(probe) && !reply.isDone()) {
+                        throw new HttpTimeoutException("request timed out");
+                    }
+                }
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        } finally {
+            if (!reply.isDone()) {
+                reply.cancel(true);
+            }
+        }
+    }
+
+    private boolean isAlive(HttpRequest probe) throws InterruptedException {
+        try {
+            return http.send(probe, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+        } catch (IOException e) {
+            return false;
         }
     }
 

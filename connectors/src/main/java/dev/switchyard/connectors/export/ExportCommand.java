@@ -9,6 +9,7 @@ import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Text;
 import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
+import dev.switchyard.connectors.Restating;
 import dev.switchyard.raft.Disk;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -125,7 +126,7 @@ public final class ExportCommand implements Subcommand {
             throw Failure.wrongCall("--allow-unsealed needs --window, whose rows say whether they are sealed");
         }
         Span span = size == null ? null : new Span(size.toSeconds(), chosen.from(), chosen.to());
-        Reads reads = new Reads(cluster.api());
+        Reads reads = new Reads(cluster.api(), tenant);
         List<Span> spans = span == null
                 ? chosen.tiles(ClusterFacts.of(reads.api()).settings().windowsS())
                 : List.of(span);
@@ -133,9 +134,16 @@ public final class ExportCommand implements Subcommand {
         awaitBackfills(reads);
         reads.await(spans, allowUnsealed, wait);
         awaitBackfills(reads);
-        return span == null
+        Restating before =
+                Restating.now(reads.api(), chosen.from(), chosen.to()).awaitFinished(wait);
+        Export export = span == null
                 ? new PeriodExport(reads.api(), spans, tenant, chosenFormat())
                 : new WindowExport(reads, span, tenant, chosenFormat());
+        return writer -> {
+            Export.Summary summary = export.writeTo(writer);
+            before.requireNoneSince();
+            return summary;
+        };
     }
 
     private void awaitBackfills(Reads reads) {

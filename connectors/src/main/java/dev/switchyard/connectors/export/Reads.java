@@ -1,17 +1,25 @@
 package dev.switchyard.connectors.export;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Usage;
 import dev.switchyard.client.api.WindowState;
+import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The calls that both kinds of export make. */
-record Reads(ClusterApi api) {
+/**
+ * The calls that both kinds of export make.
+ *
+ * @param onlyTenant null if all are exported
+ */
+record Reads(ClusterApi api, @Nullable String onlyTenant) {
     private static final int WINDOWS_A_REQUEST = 5_000;
     private static final Duration RECHECK = Duration.ofMillis(250);
     /** A window's state is the same for every tenant, so any name will do to ask for it. */
@@ -47,7 +55,7 @@ record Reads(ClusterApi api) {
     private void await(Span part, boolean allowUnsealed, long deadlineNs) throws InterruptedException {
         Span left = part;
         while (true) {
-            Usage.Part unready = usage(ANY_TENANT, left).stream()
+            Usage.Part unready = states(left).stream()
                     .filter(window -> !(allowUnsealed ? state(window).isFinal() : window.sealed()))
                     .findFirst()
                     .orElse(null);
@@ -66,7 +74,33 @@ record Reads(ClusterApi api) {
         }
     }
 
+    /** A tenant's token may ask only under its own name, which also brings its rows. */
+    private List<Usage.Part> states(Span part) {
+        try {
+            return usage(ANY_TENANT, part);
+        } catch (ApiException e) {
+            if (e.status() != HttpURLConnection.HTTP_FORBIDDEN || onlyTenant == null) {
+                throw e;
+            }
+            return usage(onlyTenant, part);
+        }
+    }
+
+    /** A span with more adjustments than one call reads is read in halves. */
     private List<Usage.Part> usage(String tenant, Span part) {
+        try {
+            return usageAtOnce(tenant, part);
+        } catch (ApiException e) {
+            if (e.status() != HttpURLConnection.HTTP_BAD_REQUEST || part.windows() == 1) {
+                throw e;
+            }
+        }
+        List<Usage.Part> windows = new ArrayList<>();
+        part.parts((int) (part.windows() + 1) / 2).forEach(half -> windows.addAll(usage(tenant, half)));
+        return windows;
+    }
+
+    private List<Usage.Part> usageAtOnce(String tenant, Span part) {
         List<Usage.Part> windows =
                 api.usage(tenant, part.sizeS(), part.from(), part.to()).windows();
         if (windows.size() != part.windows()) {

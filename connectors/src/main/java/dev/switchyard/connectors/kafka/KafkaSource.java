@@ -121,7 +121,8 @@ public final class KafkaSource {
         if (System.nanoTime() - checkedNs < (busy ? BETWEEN_COMMITS : BETWEEN_IDLE_CHECKS).toNanos()) {
             return;
         }
-        attempt(() -> {
+        long beganNs = System.nanoTime();
+        boolean done = attempt(() -> {
             offsets.commit(checkPlaces(), PATIENCE);
             if (deliveries.hasWaited(PATIENCE)) {
                 topics.makeDeadLetters(); // If it was deleted, the producer waits for it for ever.
@@ -130,7 +131,8 @@ public final class KafkaSource {
                 writeBookmarks();
             }
         });
-        checkedNs = System.nanoTime();
+        // While the coordinator is away, records may still come. They get as long as the wait for it took.
+        checkedNs = System.nanoTime() + (done ? 0 : System.nanoTime() - beganNs);
     }
 
     private Map<String, Uuid> checkPlaces() {

@@ -64,7 +64,7 @@ final class Copier {
     }
 
     /** Stores every adjustment made before this call, and returns how many were new. */
-    long copyAdjustments(ClusterFacts cluster) {
+    long copyAdjustments(ClusterFacts cluster, boolean lastPass) {
         LongAdder stored = new LongAdder();
         AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), null, page -> {
             page.adjustments().forEach(adjustment -> stage(adjustment, cluster.logTime()));
@@ -74,7 +74,7 @@ final class Copier {
                             + Staging.LINE_COLUMNS + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING"));
             schema.advance(Schema.Position.ADJUSTMENTS, page.next());
         });
-        merged.storeAll(cluster);
+        merged.storeAll(cluster, lastPass);
         return stored.sum();
     }
 

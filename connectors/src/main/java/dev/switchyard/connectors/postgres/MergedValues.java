@@ -56,16 +56,16 @@ final class MergedValues {
         staging = new Staging(sql, "merged", "adjustments", "window_s");
     }
 
-    void storeAll(ClusterFacts cluster) {
-        List<String> windows =
-                sql.query("SELECT concat_ws(' ', window_s, extract(epoch FROM window_start)::bigint, max(position))"
-                        + " FROM adjustments WHERE " + UNMERGED + " GROUP BY window_s, window_start");
+    /** @param complete whether to ask for every window. The cluster's log time saves calls, but a cut-off node's is old. */
+    void storeAll(ClusterFacts cluster, boolean complete) {
+        List<String> windows = sql.query("SELECT " + Sql.WINDOW + " || ' ' || max(position) FROM adjustments WHERE "
+                + UNMERGED + " GROUP BY window_s, window_start");
         sql.commit();
         for (String found : windows) {
-            String[] parts = found.split(" ", 3);
-            Window window = new Window(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
-            if (cluster.settings().sealsAtS(window) <= cluster.logTime().getEpochSecond()) {
-                store(new Due(window, Long.parseLong(parts[2])));
+            Window window = Sql.window(found);
+            if (complete
+                    || cluster.settings().sealsAtS(window) <= cluster.logTime().getEpochSecond()) {
+                store(new Due(window, Long.parseLong(found.substring(found.lastIndexOf(' ') + 1))));
             }
         }
     }

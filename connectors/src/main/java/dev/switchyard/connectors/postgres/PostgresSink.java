@@ -6,8 +6,11 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Outage;
+import dev.switchyard.connectors.Restating;
 import dev.switchyard.core.backup.BackupRecord;
+import dev.switchyard.core.backup.History;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -77,25 +80,38 @@ final class PostgresSink {
     /** Null if another cluster has come to answer at the address. */
     private @Nullable Summary connectAndCopy(boolean follow, Duration interval) throws InterruptedException {
         ClusterFacts first = ClusterFacts.of(api);
+        BackupRecord.Start extent = extent();
         List<Sql> connections = new ArrayList<>();
         ExecutorService threads = Executors.newFixedThreadPool(CONNECTIONS);
         try {
             while (connections.size() < CONNECTIONS) {
                 connections.add(Sql.open(database, schemaName));
             }
-            Schema schema = open(connections.get(0), first, follow);
+            Schema schema = open(connections.get(0), extent, follow);
+            new Takeover(api, connections.get(0), extent).finish();
+            Coverage coverage = new Coverage(connections.get(0), schema, extent.settings());
+            coverage.hideDroppedSizes();
+            Restating restating = follow ? null : Restating.now(api, Instant.MIN, Instant.MAX);
             Copier copier = new Copier(api, schema, connections, threads);
-            for (ClusterFacts now = first; now.clusterId().equals(first.clusterId()); now = ClusterFacts.of(api)) {
+            for (ClusterFacts now = first; now.clusterId().equals(extent.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
+                History before = extent.history();
+                extent = extent();
+                if (!extent.clusterId().equals(now.clusterId())) {
+                    return null;
+                }
+                coverage.noteCopied(before, extent.history(), now.logTime());
                 boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, Duration.ZERO);
-                adjustments += copier.copyAdjustments(now);
+                adjustments += copier.copyAdjustments(now, !follow);
+                coverage.showCopiedSizes();
                 schema.prune(now.logTime());
                 databaseOutage.end();
                 clusterOutage.end();
                 if (lacksBackfills) {
                     throw Failure.unknown("the copy is not complete: some " + AdjustmentPages.BACKLOG);
                 }
-                if (!follow) {
+                if (restating != null) {
+                    restating.requireNoneSince();
                     return new Summary(changes, adjustments, schema.position(Schema.Position.WINDOWS));
                 }
                 Thread.sleep(interval.toMillis());
@@ -107,11 +123,15 @@ final class PostgresSink {
         }
     }
 
-    private Schema open(Sql sql, ClusterFacts cluster, boolean follow) {
+    private Schema open(Sql sql, BackupRecord.Start cluster, boolean follow) {
         if (chosen != null) {
             chosen.requireAmong(cluster.settings().windowsS());
         }
-        Schema schema = new Schema(sql, cluster.clusterId(), chosen, this::wasRestoredFrom);
+        Schema schema = new Schema(
+                sql,
+                cluster.clusterId(),
+                chosen,
+                owner -> cluster.history().eras().stream().anyMatch(era -> owner.equals(era.clusterId())));
         chosen = null; // On connecting again, it must not undo the choice of a sink that started later.
         if (follow && !started) {
             LOG.info("Copying to schema {}, after position {}", schemaName, schema.position(Schema.Position.WINDOWS));
@@ -120,9 +140,9 @@ final class PostgresSink {
         return schema;
     }
 
-    private boolean wasRestoredFrom(String cluster) {
-        return api.get("/v1/backup", BackupRecord.Start.class).history().eras().stream()
-                .anyMatch(era -> cluster.equals(era.clusterId()));
+    /** Unlike the status, it comes from the ledger's leader. */
+    private BackupRecord.Start extent() {
+        return api.get("/v1/backup", BackupRecord.Start.class);
     }
 
     private static boolean isAmong(Sql.Failed failure, List<String> states) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * storing anything twice changes nothing.
  */
 final class Schema {
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
     /** Key of the advisory lock under which sinks that start together make the tables once. */
     private static final long SETUP_LOCK = 0x5377697463687961L;
 
@@ -52,7 +52,9 @@ final class Schema {
                     "schema " + sql.quotedSchema() + " holds another cluster's totals, and this one was not"
                             + " restored from it: choose another --schema");
         }
-        sql.update("UPDATE feed SET cluster = ? WHERE cluster = ?", cluster, owner);
+        if (!owner.equals(cluster)) {
+            sql.update("UPDATE feed SET cluster = ?, taking_over = true WHERE cluster = ?", cluster, owner);
+        }
         selection = chosen == null ? Selection.parse(feed("windows")) : chosen;
         // What the last selection passed over may be wanted now.
         sql.update(
@@ -79,6 +81,14 @@ final class Schema {
         sql.commit();
     }
 
+    /** Until the next commit, it also makes a sink with another choice wait, which then copies everything again. */
+    void requireOwned() {
+        if (sql.query("SELECT 1 FROM feed WHERE cluster = ? AND windows = ? FOR SHARE", cluster, selection.toString())
+                .isEmpty()) {
+            throw taken();
+        }
+    }
+
     /** Deletes a window at a time, so that no transaction is long. */
     void prune(Instant logTime) {
         for (long sizeS : selection.keptS().keySet()) {
@@ -91,11 +101,7 @@ final class Schema {
     }
 
     private boolean pruneOldest(long sizeS, Instant firstKept) {
-        // The lock makes a sink that chooses to keep more wait, and then copy this window again.
-        if (sql.query("SELECT 1 FROM feed WHERE windows = ? FOR SHARE", selection.toString())
-                .isEmpty()) {
-            throw taken();
-        }
+        requireOwned();
         String oldest = sql.query("""
                         SELECT extract(epoch FROM least(
                             (SELECT min(window_start) FROM windows WHERE window_s = ?),

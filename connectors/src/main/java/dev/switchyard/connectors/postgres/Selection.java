@@ -42,9 +42,13 @@ record Selection(SortedMap<Long, Long> keptS) {
         }
     }
 
+    boolean has(long sizeS) {
+        return keptS.isEmpty() || keptS.containsKey(sizeS);
+    }
+
     boolean wants(long sizeS, Instant start, Instant logTime) {
         Instant first = firstKept(sizeS, logTime);
-        return (keptS.isEmpty() || keptS.containsKey(sizeS)) && (first == null || !start.isBefore(first));
+        return has(sizeS) && (first == null || !start.isBefore(first));
     }
 
     /** Windows that start earlier are pruned. Null if none is. */

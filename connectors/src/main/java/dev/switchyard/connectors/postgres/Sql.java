@@ -1,6 +1,7 @@
 package dev.switchyard.connectors.postgres;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.protocol.Window;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -9,6 +10,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -24,6 +26,9 @@ final class Sql implements AutoCloseable {
             SET work_mem = '64MB';
             SET enable_nestloop = off;
             SET jit = off""";
+
+    /** A row's window, for {@link #window}. */
+    static final String WINDOW = "concat_ws(' ', window_s, extract(epoch FROM window_start)::bigint)";
 
     private final Connection connection;
     private final PGConnection postgres;
@@ -76,11 +81,16 @@ final class Sql implements AutoCloseable {
         }
     }
 
+    static Window window(String text) {
+        String[] parts = text.split(" ", 3);
+        return new Window(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+    }
+
     String quotedSchema() {
         return quotedSchema;
     }
 
-    int update(String sql, Object... values) {
+    int update(String sql, @Nullable Object... values) {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             return bind(statement, values).executeUpdate();
         } catch (SQLException e) {
@@ -89,7 +99,7 @@ final class Sql implements AutoCloseable {
     }
 
     /** The first column. */
-    List<String> query(String sql, Object... values) {
+    List<String> query(String sql, @Nullable Object... values) {
         try (PreparedStatement statement = connection.prepareStatement(sql);
                 ResultSet rows = bind(statement, values).executeQuery()) {
             List<String> column = new ArrayList<>();
@@ -124,7 +134,7 @@ final class Sql implements AutoCloseable {
         }
     }
 
-    private static PreparedStatement bind(PreparedStatement statement, Object... values) throws SQLException {
+    private static PreparedStatement bind(PreparedStatement statement, @Nullable Object... values) throws SQLException {
         for (int i = 0; i < values.length; i++) {
             statement.setObject(i + 1, values[i] instanceof Instant time ? time.atOffset(ZoneOffset.UTC) : values[i]);
         }

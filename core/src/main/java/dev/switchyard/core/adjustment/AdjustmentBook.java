@@ -22,6 +22,9 @@ public final class AdjustmentBook {
     /** @param leastPosition new positions lie above it */
     public void take(AdjustmentSlice slice, long timeS, long leastPosition) {
         AdjustmentSlice.Basis basis = slice.basis();
+        if (new RestatedSpans(store).take(basis)) {
+            return;
+        }
         boolean restating = basis.partition() == AdjustmentSlice.Basis.RESTATING;
         // A list begins at its sender's oldest unrecorded entry, so one that begins after the cursor leaves no gap.
         if (!restating && basis.from() <= cursor(basis.partition())) {

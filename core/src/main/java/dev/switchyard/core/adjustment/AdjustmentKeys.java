@@ -36,6 +36,11 @@ final class AdjustmentKeys {
         return key('W', window.sizeS(), bucket, window.startS(), lastPosition);
     }
 
+    /** Holds a {@link RestatedSpan}. */
+    static byte[] restated(long fromS, long untilS) {
+        return key('R', fromS, untilS);
+    }
+
     private static byte[] key(char kind, long... numbers) {
         ByteBuffer key = ByteBuffer.allocate(1 + Long.BYTES * numbers.length).put((byte) kind);
         for (long number : numbers) {

@@ -1,5 +1,6 @@
 package dev.switchyard.server.audit;
 
+import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -13,6 +14,7 @@ import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.transport.GroupCaller;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -33,8 +35,28 @@ public final class RestateRoute implements AutoCloseable {
                 settings, link, ledger, new Replays(caller, pool), Long.getLong("switchyard.restateBytes", maxBytes));
     }
 
-    public Route route() {
-        return Route.post("/v1/restate", Access.OPERATE, this::post).withQuery("from", "to", "with", "dry_run");
+    public List<Route> routes() {
+        return List.of(
+                Route.post("/v1/restate", Access.OPERATE, this::post).withQuery("from", "to", "with", "dry_run"),
+                Route.post("/v1/restate/abandon", Access.OPERATE, this::abandon).withQuery("from", "to"),
+                Route.get("/v1/restated-spans", Access.READ, request -> spans()));
+    }
+
+    private CompletableFuture<Response> spans() {
+        return node.ledger().adjustments().cut().thenApply(cut -> Response.json(cut.restated()));
+    }
+
+    /** For a run that failed, and whose events the log no longer holds. Without it, exports would wait for ever. */
+    private CompletableFuture<Response> abandon(Request request) {
+        long fromS = boundary(request, "from");
+        long untilS = boundary(request, "to");
+        if (fromS < 0 || untilS <= fromS) {
+            throw Problem.badRequest("'to' must be after 'from', and that after 1970");
+        }
+        return node.ledger()
+                .adjustments()
+                .offer(RestatedSpans.finishing(fromS, untilS))
+                .thenCompose(cursor -> spans());
     }
 
     private CompletableFuture<Response> post(Request request) {

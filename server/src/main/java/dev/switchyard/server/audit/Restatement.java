@@ -2,6 +2,7 @@ package dev.switchyard.server.audit;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -91,6 +92,11 @@ final class Restatement {
                         .toList();
                 fromS = untilS;
             }
+            if (!dryRun) {
+                adjustments
+                        .offer(RestatedSpans.finishing(whole.startS(), whole.endS()))
+                        .join();
+            }
         } catch (CompletionException | Problem e) {
             throw explained(Futures.cause(e));
         }
@@ -103,7 +109,10 @@ final class Restatement {
 
     private Problem explained(Throwable failure) {
         if (hasOffered) {
-            return new Problem(503, failure.getMessage() + ". Some windows may be restated; run it again for the rest");
+            return new Problem(
+                    503,
+                    failure.getMessage()
+                            + ". Some windows may be restated; run it again for the rest, which exports wait for");
         }
         return failure instanceof Problem problem ? problem : new Problem(503, String.valueOf(failure.getMessage()));
     }
@@ -259,6 +268,9 @@ final class Restatement {
     /** Returns those that the ledger now has. */
     private List<AdjustmentBlock> record(Piece piece, List<AdjustmentBlock> wanted, long seenPosition) {
         hasOffered = true;
+        adjustments
+                .offer(RestatedSpans.beginningAPiece(whole.startS(), whole.endS()))
+                .join();
         AdjustmentSlice.Basis basis = AdjustmentSlice.Basis.restating(seenPosition);
         for (int from = 0; from < wanted.size(); from += BLOCKS_AT_ONCE) {
             List<AdjustmentBlock> some = wanted.subList(from, Math.min(wanted.size(), from + BLOCKS_AT_ONCE));

@@ -72,7 +72,7 @@ final class ReplyWriter {
         if (response.rest() == null) {
             head.headers()
                     .addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length());
-        } else if (hasChunks && !isHead()) {
+        } else if (hasChunks && !isHead() && !response.headers().containsKey("Content-Length")) {
             HttpUtil.setTransferEncodingChunked(head, true);
         }
         if (!request.method().equals(HttpMethod.POST)) {

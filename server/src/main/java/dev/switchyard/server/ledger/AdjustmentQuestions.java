@@ -3,6 +3,7 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.ledger.Offer;
@@ -47,7 +48,8 @@ final class AdjustmentQuestions {
                         reads.adjustments().newest(),
                         IntStream.range(0, reads.logs())
                                 .mapToObj(reads::backfillCursor)
-                                .toList())))
+                                .toList(),
+                        new RestatedSpans(reads.adjustments().store()).all())))
                 .after(null);
     }
 

@@ -3,6 +3,7 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -25,7 +26,7 @@ public final class RemoteAdjustments {
      *
      * @param cursors by partition, the serial of the last entry whose backfills are among them
      */
-    public record Cut(long newest, List<Long> cursors) {}
+    public record Cut(long newest, List<Long> cursors, List<RestatedSpan> restated) {}
 
     /** Some adjustments of the windows of one size, from the first until a time. */
     public record Span(Window first, long untilS, Selection rows, long afterPosition, long throughPosition) {}

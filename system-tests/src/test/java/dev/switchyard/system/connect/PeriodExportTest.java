@@ -1,5 +1,6 @@
 package dev.switchyard.system.connect;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.cli.Switchyard;
@@ -7,6 +8,8 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.system.TestCluster;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -80,6 +83,20 @@ class PeriodExportTest {
         CLUSTER.done("restate", "--from", large.minusSeconds(4), "--to", large.plusSeconds(8), "--with", "v3");
         assertThat(export()).contains("peak,4,0,0,max,{region:eu},7");
         postgresHasTheAggregates();
+        aReplyThatIsCutOffWouldShowItEvenInHttp10();
+    }
+
+    private void aReplyThatIsCutOffWouldShowItEvenInHttp10() throws IOException {
+        URI node = CLUSTER.endpoints().urls().get(0);
+        try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+            String request = "GET /v1/windows/4s/" + large + "/adjusted-rows?tenant=acme HTTP/1.0\r\n"
+                    + "Authorization: Bearer " + CLUSTER.endpoints().token() + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+            String[] reply = new String(socket.getInputStream().readAllBytes(), ISO_8859_1).split("\r\n\r\n", 2);
+
+            assertThat(reply[1].length()).as("it is streamed").isGreaterThan(100_000);
+            assertThat(reply[0]).containsIgnoringCase("content-length: " + reply[1].length());
+        }
     }
 
     private void postgresHasTheAggregates() throws Exception {

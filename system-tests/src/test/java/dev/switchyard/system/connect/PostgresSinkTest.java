@@ -2,9 +2,13 @@ package dev.switchyard.system.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpServer;
 import dev.switchyard.cli.Switchyard;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.connectors.postgres.DatabaseUrl;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
@@ -12,6 +16,8 @@ import dev.switchyard.system.Cli;
 import dev.switchyard.system.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -119,7 +125,7 @@ class PostgresSinkTest {
         assertThat(adjustedValues()).hasSize(2 * tenants.size()).containsOnly("last 4 7", "users 4 3");
 
         post(tenants, start.plusMillis(950), 2, "--backfill");
-        sink(CLUSTER, "merged").exits(0);
+        sinkThroughANodeWithAnOldStatus("merged");
         assertThat(adjustedValues()).containsOnly("last 5 2", "users 5 4");
 
         Path file = dir.resolve("export.jsonl");
@@ -134,6 +140,43 @@ class PostgresSinkTest {
             }
         }
         assertThat(exported).containsExactlyInAnyOrderElementsOf(adjustedValues());
+    }
+
+    /** A node that is cut off answers with its own old status, and its other reads go to other nodes. */
+    private static void sinkThroughANodeWithAnOldStatus(String schema) throws IOException {
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext("/", exchange -> {
+            try {
+                byte[] body = CLUSTER.api().getBytes(exchange.getRequestURI().toString());
+                if (exchange.getRequestURI().getPath().equals("/v1/status")) {
+                    body = Json.MAPPER.writeValueAsBytes(
+                            Json.MAPPER.readValue(body, ObjectNode.class).put("log_time", "2020-01-01T00:00:00Z"));
+                }
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(body);
+            } catch (ApiException e) {
+                exchange.sendResponseHeaders(e.status(), -1);
+            } finally {
+                exchange.close();
+            }
+        });
+        node.start();
+        try {
+            List<String> command = Children.javaCommand(
+                    List.of(), Switchyard.class.getName(), "sink", "postgres", "--once", "--schema", schema);
+            command.addAll(List.of(
+                    "--database",
+                    postgres.url(),
+                    "--url",
+                    "http://127.0.0.1:" + node.getAddress().getPort()));
+            Process sink = CHILDREN.start(
+                    command, Map.of("SWITCHYARD_TOKEN", CLUSTER.endpoints().token()));
+            assertThat(sink.onExit().join().exitValue())
+                    .as(CHILDREN.output(sink))
+                    .isZero();
+        } finally {
+            node.stop(0);
+        }
     }
 
     private static void post(List<String> tenants, Instant time, int value, String... options) throws IOException {
@@ -282,6 +325,72 @@ class PostgresSinkTest {
 
         assertThat(totals("restored")).containsExactly("calls 3 7");
         assertThat(sink(CLUSTER, "restored").exits(1).stderr()).contains("another cluster");
+    }
+
+    @Test
+    void aSizeThatIsNoLongerCopiedLeavesTheViewUntilItIsAgain() throws IOException {
+        send(CLUSTER, "dropped", 1);
+        TestCluster.await("both sizes are copied", () -> {
+            sink(CLUSTER, "dropped").exits(0);
+            return inView("dropped").equals(List.of("2 1", "4 1"));
+        });
+
+        sink(CLUSTER, "dropped", "--window", "2s=1d").exits(0);
+        assertThat(inView("dropped")).containsExactly("2 1");
+        assertThat(postgres.sql("SELECT sum FROM dropped.totals WHERE tenant = 'dropped'"))
+                .hasSize(2);
+        sink(CLUSTER, "dropped", "--window", "2s,4s").exits(0);
+        assertThat(inView("dropped")).containsExactly("2 1", "4 1");
+    }
+
+    @Test
+    void whatARestoredClusterLacksIsSetAsideAndAnExpiredWindowIsNeverItsAdjustmentsAlone(@TempDir Path dir)
+            throws IOException {
+        Path backup = dir.resolve("history.backup");
+        Instant time = send(CLUSTER, "lost", 1);
+        awaitSealed(CLUSTER, time);
+        backfill("lost", time, 10);
+        sink(CLUSTER, "lost").exits(0);
+        CLUSTER.done("backup", backup);
+        backfill("lost", time, 100);
+        sink(CLUSTER, "lost").exits(0);
+        assertThat(inView("lost")).containsExactly("2 111", "4 111");
+        // As from a cluster whose clocks ran ahead.
+        postgres.sql("""
+                INSERT INTO lost.windows VALUES (4, '2100-01-01Z', 9, true, now());
+                INSERT INTO lost.totals (window_s, window_start, tenant, meter, owner, count, sum, meter_sha256, without_value)
+                VALUES (4, '2100-01-01Z', 'lost', 'calls', 'v1', 1, 1000, '', 0)""");
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
+            fresh.done("restore", backup);
+            fresh.done("retention", "--window", "2s=1s");
+            TestCluster.await(
+                    "the small window has expired",
+                    () -> catchThrowable(() -> fresh.api().window(Events.window(time), "-", Duration.ZERO)) != null);
+            sink(fresh, "lost").exits(0);
+            sink(fresh, "afresh").exits(0);
+        }
+
+        assertThat(inView("lost")).containsExactly("2 11", "4 11");
+        assertThat(postgres.sql("SELECT sum FROM lost.superseded_adjustments")).containsExactly("100", "100");
+        assertThat(postgres.sql("SELECT sum FROM lost.superseded_totals")).containsExactly("1000");
+        assertThat(inView("afresh", "lost")).containsExactly("4 11");
+    }
+
+    private static void backfill(String tenant, Instant time, int value) throws IOException {
+        Path file = Files.writeString(
+                CLUSTER.dir().resolve("late.jsonl"), Events.json(tenant, "calls", value, time, value));
+        CLUSTER.done("send", file, "--backfill");
+    }
+
+    private static List<String> inView(String name) {
+        return inView(name, name);
+    }
+
+    private static List<String> inView(String schema, String tenant) {
+        return postgres.sql(
+                "SELECT window_s || ' ' || sum(sum) FROM %s.adjusted_totals WHERE tenant = '%s' GROUP BY window_s ORDER BY 1"
+                        .formatted(schema, tenant));
     }
 
     /** Returns the event's time, once its small window counts it. */

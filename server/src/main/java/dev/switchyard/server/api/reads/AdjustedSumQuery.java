@@ -98,6 +98,6 @@ record AdjustedSumQuery(
                 throw new Problem(413, "these rows are over 'most_bytes': ask for fewer buckets");
             }
         }
-        return sorted.pages().map(Page::rows);
+        return new RowReads.Measured(sorted.pages().map(Page::rows), bytes);
     }
 }

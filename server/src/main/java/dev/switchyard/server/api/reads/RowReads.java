@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers with any number of rows in bounded memory. It first takes them all from the ledger and sorts them, in files
@@ -63,6 +64,17 @@ public final class RowReads implements AutoCloseable {
 
         default String contentType() {
             return Response.JSON;
+        }
+    }
+
+    /**
+     * A body whose length is sent ahead. One that has no end mark of its own needs that: in HTTP/1.0, which proxies
+     * speak, a node's crash otherwise looks like the end.
+     */
+    record Measured(Source<Bytes> parts, long bytes) implements Source<Bytes> {
+        @Override
+        public @Nullable Bytes next() {
+            return parts.next();
         }
     }
 
@@ -168,7 +180,9 @@ public final class RowReads implements AutoCloseable {
                 sorter.close();
                 release.run();
             });
-            return new Response(200, query.contentType(), first, Map.of(), rest);
+            Map<String, String> length =
+                    parts instanceof Measured measured ? Map.of("Content-Length", "" + measured.bytes()) : Map.of();
+            return new Response(200, query.contentType(), first, length, rest);
         });
     }
 

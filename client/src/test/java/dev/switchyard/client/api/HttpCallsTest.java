@@ -1,0 +1,112 @@
+package dev.switchyard.client.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HttpCallsTest {
+    private static final Duration LIMIT = Duration.ofSeconds(2);
+
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final Endpoints endpoints = new Endpoints(
+            List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort())), "token", null);
+
+    private interface Handler {
+        void handle(HttpExchange exchange) throws IOException, InterruptedException;
+    }
+
+    HttpCallsTest() throws IOException {
+        node.setExecutor(threads);
+        node.start();
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+        threads.shutdownNow();
+    }
+
+    @Test
+    void aLargeReplyIsAwaitedPastTheTimeoutWhileItsNodeIsAlive() {
+        CountDownLatch probes = new CountDownLatch(2);
+        serve("/healthz", exchange -> {
+            exchange.sendResponseHeaders(200, -1);
+            probes.countDown();
+        });
+        serve("/rows", exchange -> {
+            probes.await();
+            exchange.sendResponseHeaders(200, 1);
+            exchange.getResponseBody().write(7);
+        });
+
+        assertThat(api(LIMIT.multipliedBy(2)).getBytes("/rows")).containsExactly(7);
+    }
+
+    @Test
+    void aFrozenNodeIsLeftAllTheSame() {
+        serve("/", exchange -> TimeUnit.HOURS.sleep(1));
+
+        assertThatThrownBy(() -> api(Duration.ofMillis(200)).getBytes("/rows")).hasMessageContaining("timed out");
+    }
+
+    @Test
+    void aBodyMayTakeAnyTimeAsLongAsItKeepsComing() {
+        serve("/rows", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            for (int i = 0; i < 60; i++) {
+                exchange.getResponseBody().write(i);
+                exchange.getResponseBody().flush();
+                Thread.sleep(LIMIT.toMillis() / 40);
+            }
+        });
+
+        assertThat(read(LIMIT)).hasSize(60);
+    }
+
+    @Test
+    void aBodyThatStopsComingFails() {
+        serve("/rows", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().flush();
+            TimeUnit.HOURS.sleep(1);
+        });
+
+        assertThatThrownBy(() -> read(Duration.ofMillis(200))).hasMessageContaining("no answer from");
+    }
+
+    private ClusterApi api(Duration timeout) {
+        return new ClusterApi(endpoints).withPatience(Duration.ZERO).withTimeout(timeout);
+    }
+
+    private byte[] read(Duration stallLimit) {
+        HttpCalls.Call call = new HttpCalls.Call("GET", "/rows", "", new byte[0], true, Duration.ofMinutes(1), false);
+        return new HttpCalls(endpoints, Duration.ofMinutes(1), stallLimit)
+                .send(call, Duration.ZERO, InputStream::readAllBytes);
+    }
+
+    private void serve(String path, Handler handler) {
+        node.createContext(path, exchange -> {
+            try (exchange) {
+                handler.handle(exchange);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
+    }
+}

@@ -1,0 +1,96 @@
+package dev.switchyard.connectors.postgres;
+
+import dev.switchyard.core.backup.History;
+import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.time.Instant;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the tables {@code sizes} and {@code missed}, by which the view leaves out windows whose totals are not known. A
+ * missing window may be empty, so only the time can tell that one expired before it was copied.
+ */
+record Coverage(Sql sql, Schema schema, Settings settings) {
+    private static final Logger LOG = LoggerFactory.getLogger(Coverage.class);
+
+    private static final String MISS = """
+            INSERT INTO missed SELECT window_s, %1$s, %2$s FROM sizes, (SELECT ?::timestamptz AS expired) AS cluster
+            WHERE window_s = ? AND %1$s < %2$s
+            ON CONFLICT (window_s, since) DO UPDATE SET until = excluded.until WHERE missed.until < excluded.until
+            RETURNING since > '-infinity'""";
+
+    /** A wider --window cannot bring these back, but would bring their adjustments. */
+    private static final String MISS_PRUNED = MISS.formatted("'-infinity'::timestamptz", "least(kept_from, expired)");
+
+    /** A window that was held up can be unsealed behind {@code sealed_before}. */
+    private static final String MISS_UNSEALED = MISS.formatted("""
+            least(sealed_before, (
+                SELECT min(window_start) FROM windows WHERE window_s = sizes.window_s AND NOT sealed AND window_start >= (
+                    SELECT coalesce(max(until), '-infinity') FROM missed WHERE window_s = sizes.window_s)))""", "expired");
+
+    /** Its rows get no more amendments or adjustments, so they leave the view. */
+    void hideDroppedSizes() {
+        schema.requireOwned();
+        for (long sizeS : settings.windowsS()) {
+            sql.update("INSERT INTO sizes (window_s) VALUES (?) ON CONFLICT DO NOTHING", sizeS);
+            if (!schema.selection().has(sizeS)
+                    && sql.update("UPDATE sizes SET copied = false WHERE window_s = ? AND copied", sizeS) > 0) {
+                LOG.warn(
+                        "--window leaves out {}, so adjusted_totals has no rows of that size", Durations.format(sizeS));
+            }
+        }
+        sql.commit();
+    }
+
+    /**
+     * Call it once the feed of windows has been read to its end, and before their adjustments are stored.
+     *
+     * @param before the cluster's history from before that read
+     * @param logTime by which that read passed over old windows
+     */
+    void noteCopied(History before, History after, Instant logTime) {
+        schema.requireOwned();
+        for (long sizeS : settings.windowsS()) {
+            if (schema.selection().has(sizeS)) {
+                Instant keptFrom = schema.selection().firstKept(sizeS, logTime);
+                Long expiredS = after.keptFromS().get(sizeS);
+                if (expiredS != null) {
+                    noteExpired(sizeS, Instant.ofEpochSecond(expiredS));
+                }
+                long sealedS = before.newest().timeS() - Math.max(settings.latenessS(), settings.graceS());
+                sql.update(
+                        "UPDATE sizes SET sealed_before = ?, kept_from = coalesce(?::timestamptz, '-infinity')"
+                                + " WHERE window_s = ?",
+                        Instant.ofEpochSecond(Window.containing(sizeS, sealedS).startS()),
+                        keptFrom,
+                        sizeS);
+            }
+        }
+        sql.commit();
+    }
+
+    /** Call it once adjustments are stored too. */
+    void showCopiedSizes() {
+        schema.requireOwned();
+        for (long sizeS : settings.windowsS()) {
+            if (schema.selection().has(sizeS)) {
+                sql.update("UPDATE sizes SET copied = true WHERE window_s = ? AND NOT copied", sizeS);
+            }
+        }
+        sql.commit();
+    }
+
+    private void noteExpired(long sizeS, Instant expired) {
+        boolean missed = sql.query(MISS_UNSEALED, expired, sizeS).contains("t");
+        sql.query(MISS_PRUNED, expired, sizeS);
+        if (missed) {
+            LOG.warn(
+                    "Windows of {} before {} expired before the sink had them sealed. The table missed lists them, and"
+                            + " adjusted_totals leaves them out",
+                    Durations.format(sizeS),
+                    expired);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.switchyard.connectors.postgres;
+
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.connectors.AdjustmentPages;
+import dev.switchyard.core.backup.BackupRecord;
+import dev.switchyard.core.backup.Era;
+import dev.switchyard.protocol.Window;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a schema agree with the restored cluster that has taken it. What the old cluster made after its backup may be the
+ * only copy, so it moves to the tables {@code superseded_*}. A window that is incomplete in the new cluster stays as it
+ * is, since that has no other totals for it. Each step is a transaction, and can be done twice.
+ */
+final class Takeover {
+    private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+
+    private final ClusterApi api;
+    private final Sql sql;
+    private final BackupRecord.Start cluster;
+    private long checkedPosition;
+
+    Takeover(ClusterApi api, Sql sql, BackupRecord.Start cluster) {
+        this.api = api;
+        this.sql = sql;
+        this.cluster = cluster;
+    }
+
+    void finish() {
+        if (isDue()) {
+            List<Window> all = windows("windows");
+            sql.commit();
+            for (Window window : all) {
+                if (restoredBy(window) == null && !isIncomplete(window) && isDue()) {
+                    setAside("windows", window, "true");
+                    setAside("totals", window, "true");
+                    sql.commit();
+                }
+            }
+            sql.commit();
+            AdjustmentPages.read(
+                    api,
+                    0,
+                    null,
+                    page -> keepAdjustments(
+                            page.next(),
+                            page.adjustments().stream()
+                                    .map(each -> "" + each.position())
+                                    .collect(Collectors.joining(","))));
+            keepAdjustments(Long.MAX_VALUE, "");
+            end();
+        }
+        sql.commit();
+    }
+
+    /** Also locks, so that no sink stores the new cluster's rows while another still sets rows aside. */
+    private boolean isDue() {
+        return !sql.query("SELECT 1 FROM feed WHERE taking_over AND cluster = ? FOR UPDATE", cluster.clusterId())
+                .isEmpty();
+    }
+
+    /** @param positions all that the cluster has, after the last call's and up to this one */
+    private void keepAdjustments(long throughPosition, String positions) {
+        String lost = "position > %s AND position <= %s AND position <> ALL ('{%s}'::bigint[])"
+                .formatted(checkedPosition, throughPosition, positions);
+        List<Window> touched = windows("adjustments WHERE " + lost);
+        for (Window window : touched) {
+            if (!isIncomplete(window) && isDue()) {
+                setAside("adjustments", window, lost);
+                // A merged value may hold a backfill that has just left.
+                sql.update(
+                        "UPDATE adjustments SET merged = false, merged_value = NULL"
+                                + " WHERE window_s = ? AND window_start = ? AND merged",
+                        window.sizeS(),
+                        Instant.ofEpochSecond(window.startS()));
+                sql.commit();
+            }
+        }
+        sql.commit();
+        checkedPosition = throughPosition;
+    }
+
+    private void end() {
+        sql.update("UPDATE feed SET taking_over = false WHERE cluster = ?", cluster.clusterId());
+        List<String> counts = List.of(count("superseded_windows"), count("superseded_adjustments"));
+        if (!counts.equals(List.of("0", "0"))) {
+            LOG.warn(
+                    "The restored cluster lacks {} windows and {} adjustments that the schema had. They have left"
+                            + " adjusted_totals, and are in the tables superseded_*. Make those corrections again if you need them",
+                    counts.get(0),
+                    counts.get(1));
+        }
+    }
+
+    private String count(String table) {
+        return sql.query("SELECT count(*) FROM " + table + " WHERE replaced_by = ?", cluster.clusterId())
+                .get(0);
+    }
+
+    private void setAside(String table, Window window, String condition) {
+        sql.update(
+                """
+                WITH moved AS (DELETE FROM %1$s WHERE window_s = ? AND window_start = ? AND %2$s RETURNING *)
+                INSERT INTO superseded_%1$s SELECT ?, * FROM moved""".formatted(table, condition),
+                window.sizeS(),
+                Instant.ofEpochSecond(window.startS()),
+                cluster.clusterId());
+    }
+
+    private List<Window> windows(String from) {
+        return sql.query("SELECT DISTINCT " + Sql.WINDOW + " FROM " + from).stream()
+                .map(Sql::window)
+                .toList();
+    }
+
+    private boolean isIncomplete(Window window) {
+        Era era = restoredBy(window);
+        return window.startS() < (era == null ? cluster.history().newest() : era).completeFromS();
+    }
+
+    private @Nullable Era restoredBy(Window window) {
+        List<Era> eras = cluster.history().eras();
+        return Era.thatSealed(window, eras.subList(0, eras.size() - 1), cluster.settings());
+    }
+}

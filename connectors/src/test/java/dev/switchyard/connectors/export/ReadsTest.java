@@ -1,0 +1,85 @@
+package dev.switchyard.connectors.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.client.api.Endpoints;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The token may read only acme, which has too many adjustments for a read of over two minutes. */
+class ReadsTest {
+    private static final Span SPAN = new Span(60, Instant.EPOCH, Instant.ofEpochSecond(300));
+
+    private final HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final AtomicInteger windowsServed = new AtomicInteger();
+    private final Reads reads = new Reads(
+            new ClusterApi(new Endpoints(
+                    List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort())), "token", null)),
+            "acme");
+
+    ReadsTest() throws IOException {
+        node.createContext("/", exchange -> reply(exchange, 403, "{}"));
+        node.createContext("/v1/tenants/acme/usage", this::usage);
+        node.start();
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+    }
+
+    @Test
+    void aTenantsTokenLearnsThatItsWindowsAreSealed() throws InterruptedException {
+        reads.await(List.of(new Span(60, Instant.EPOCH, Instant.ofEpochSecond(120))), false, Duration.ZERO);
+
+        assertThat(windowsServed).hasValue(2);
+    }
+
+    @Test
+    void aSpanWithTooManyAdjustmentsIsReadInParts() {
+        List<Long> starts = new ArrayList<>();
+        reads.windowsOf("acme", SPAN, window -> starts.add(window.start().getEpochSecond()));
+
+        assertThat(starts).containsExactly(0L, 60L, 120L, 180L, 240L);
+    }
+
+    private void usage(HttpExchange exchange) throws IOException {
+        String[] query = exchange.getRequestURI().getQuery().split("[=&]", -1);
+        List<Instant> starts = Stream.iterate(
+                        Instant.parse(query[3]), Instant.parse(query[5])::isAfter, start -> start.plusSeconds(60))
+                .toList();
+        if (starts.size() > 2) {
+            reply(exchange, 400, "{}");
+            return;
+        }
+        windowsServed.addAndGet(starts.size());
+        reply(
+                exchange,
+                200,
+                starts.stream()
+                        .map("{\"start\":\"%s\",\"status\":\"final\",\"version\":1,\"sealed\":true}"::formatted)
+                        .collect(Collectors.joining(",", "{\"sealed\":true,\"windows\":[", "]}")));
+    }
+
+    private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+        }
+    }
+}
