@@ -140,7 +140,8 @@ public final class ClientBuilder {
             Layout layout = Bootstrap.layout(rpc, seeds, connectTimeout);
             directory.learn(layout);
             RoutingPolicy policy = RoutingPolicy.forClient(giveUpAfter);
-            Carrier carrier = new RpcCarrier(rpc, backfill ? IngestProtocol.BACKFILL : IngestProtocol.SUBMIT);
+            Carrier carrier =
+                    new RpcCarrier(rpc, backfill ? IngestProtocol.BACKFILL : IngestProtocol.SUBMIT, giveUpAfter);
             EventRouter router = new EventRouter(
                     layout.partitioner(),
                     directory,

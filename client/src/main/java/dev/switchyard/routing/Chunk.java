@@ -58,6 +58,13 @@ final class Chunk {
         return size - bytes;
     }
 
+    /** Gives back the room of a chunk that takes no more events, if that is most of it. */
+    void trim() {
+        if (array.length > 2 * size) {
+            array = Arrays.copyOf(array, size);
+        }
+    }
+
     int size() {
         return size;
     }

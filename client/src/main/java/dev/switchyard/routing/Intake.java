@@ -70,6 +70,10 @@ final class Intake {
     }
 
     private Chunk open(long nowMs, int expectedBytes) {
+        // It may wait out an outage, and only the bytes of its events are counted.
+        if (!chunks.isEmpty()) {
+            chunks.getLast().trim();
+        }
         int capacity = Math.min(Chunk.MAX_BYTES, 2 * expectedBytes + MIN_CAPACITY);
         byte[] spare = spares.poll();
         // One that is far too large would hold memory that no limit counts.

@@ -14,6 +14,7 @@ import java.time.Duration;
 public record RoutingPolicy(
         boolean resendsAll, long patienceMs, long maxBytes, long maxPartitionBytes, long maxFlyingBytes) {
     private static final long CLIENT_FLYING_BYTES = 8L << 20;
+    private static final long CLIENT_FLIGHT_MS = 4_000;
     /** A gateway passes a leader's refusal on, so it stays below what a leader takes: one request is no overload. */
     private static final long GATEWAY_FLYING_BYTES = 4L << 20;
 
@@ -34,8 +35,11 @@ public record RoutingPolicy(
         return resendsAll ? patienceMs : patienceMs * 2 / 5;
     }
 
-    /** A verdict that takes longer may come after its events were given up. */
+    /**
+     * A verdict that takes longer may come after its events were given up. On a slow link, a client's other calls
+     * also wait behind its events, and must not time out.
+     */
     long maxFlightMs() {
-        return patienceMs / 2;
+        return resendsAll ? Math.min(CLIENT_FLIGHT_MS, patienceMs / 2) : patienceMs / 2;
     }
 }

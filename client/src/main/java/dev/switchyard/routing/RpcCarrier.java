@@ -17,12 +17,22 @@ public final class RpcCarrier implements Carrier {
 
     private final Rpc rpc;
     private final int method;
+    private final Duration timeout;
 
     public RpcCarrier(Rpc rpc) {
         this(rpc, IngestProtocol.SUBMIT);
     }
 
     public RpcCarrier(Rpc rpc, int method) {
+        this(rpc, method, TIMEOUT);
+    }
+
+    /**
+     * @param patience how long a call may take, its wait for a slow link included. One that is given up still crosses the
+     *     link, ahead of its resend. A node that has died shows by its silence, whatever this is.
+     */
+    public RpcCarrier(Rpc rpc, int method, Duration patience) {
+        timeout = patience.compareTo(TIMEOUT) > 0 ? patience : TIMEOUT;
         this.method = method;
         this.rpc = rpc;
     }
@@ -31,7 +41,7 @@ public final class RpcCarrier implements Carrier {
     public List<CompletableFuture<Verdicts>> carry(String address, List<Run> runs) {
         List<CompletableFuture<Verdicts>> results =
                 runs.stream().map(run -> new CompletableFuture<Verdicts>()).toList();
-        rpc.call(address, method, TIMEOUT, Run.encode(runs))
+        rpc.call(address, method, timeout, Run.encode(runs))
                 .thenAccept(reply -> distribute(address, Answers.decode(reply), results))
                 .exceptionally(failure -> fail(results, failure));
         return results;
@@ -56,7 +66,7 @@ public final class RpcCarrier implements Carrier {
         rpc.call(
                         address,
                         IngestProtocol.COLLECT,
-                        TIMEOUT,
+                        timeout,
                         IngestProtocol.start().putFixed(ticket).bytes())
                 .thenAccept(reply -> distribute(address, Answers.decode(reply), results))
                 .exceptionally(failure ->

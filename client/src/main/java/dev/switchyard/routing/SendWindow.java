@@ -50,7 +50,8 @@ final class SendWindow {
             // shows.
             int gainBytes = flight.chunk.size() / (tookMs < policy.maxFlightMs() / 4 ? 1 : SLOW_GROWTH);
             limitBytes = Math.min(policy.maxFlyingBytes(), limitBytes + gainBytes);
-        } else if (flight.sentMs >= cutMs) {
+        } else if (flight.sentMs >= cutMs || policy.resendsAll()) {
+            // A client's whole window can be minutes of its link, too long to wait between cuts.
             limitBytes = Math.max(Chunk.MAX_BYTES, limitBytes / 2);
             cutMs = nowMs;
         }

@@ -5,6 +5,7 @@ import dev.switchyard.connectors.Setback;
 import dev.switchyard.connectors.Shipment;
 import dev.switchyard.connectors.Tally;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,11 +15,11 @@ import java.util.concurrent.Executors;
 
 /** Sends a file of CloudEvents of any size. Chunks are decoded in parallel, then sent and reported in order. */
 public final class FileSender {
-    private static final int MAX_CHUNKS_IN_FLIGHT = 256;
     private static final int MAX_DECODERS = 6;
 
     private final Sender sender;
     private final Listener listener;
+    private final Pace pace;
 
     /** Called by one thread at a time, in the file's order. */
     public interface Listener {
@@ -30,7 +31,8 @@ public final class FileSender {
     /** @param complete false if it stopped early, because some event got no verdict or the input could not be read */
     public record Result(Tally tally, boolean complete) {}
 
-    public FileSender(Sender sender, Listener listener) {
+    public FileSender(Sender sender, Listener listener, Duration patience) {
+        pace = new Pace(patience);
         this.sender = sender;
         this.listener = listener;
     }
@@ -48,7 +50,7 @@ public final class FileSender {
                         pieces.stream().mapToLong(EventSplitter.Piece::line).toArray();
                 CompletableFuture<CompletableFuture<Shipment.Receipt>> sent = CompletableFuture.supplyAsync(
                                 () -> decode(pieces), threads)
-                        .thenCombineAsync(lastSent, (shipment, before) -> sender.send(shipment), threads);
+                        .thenCombineAsync(lastSent, (shipment, before) -> paced(shipment), threads);
                 lastSent = sent;
                 reported = reported.thenCombineAsync(
                         sent.thenCompose(receipt -> receipt),
@@ -62,11 +64,16 @@ public final class FileSender {
         }
     }
 
+    private CompletableFuture<Shipment.Receipt> paced(Shipment shipment) {
+        long sentNs = System.nanoTime();
+        return sender.send(shipment)
+                .whenComplete((receipt, failure) -> pace.answeredAfter(Duration.ofNanos(System.nanoTime() - sentNs)));
+    }
+
     /** False if the cluster has stopped answering, when going on would only wait again for every chunk. */
-    private static boolean awaitRoom(Deque<CompletableFuture<Tally>> inFlight) {
+    private boolean awaitRoom(Deque<CompletableFuture<Tally>> inFlight) {
         while (!inFlight.isEmpty()
-                && (inFlight.size() >= MAX_CHUNKS_IN_FLIGHT
-                        || inFlight.element().isDone())) {
+                && (inFlight.size() >= pace.chunks() || inFlight.element().isDone())) {
             if (inFlight.remove().join().unknown() > 0) {
                 return false;
             }

@@ -53,7 +53,7 @@ public final class SendCommand implements Subcommand {
                 Sender sender = new Sender(cluster, patience, backfill);
                 EventFile events = new EventFile(in, !piped && Files.isRegularFile(file) ? file : null)) {
             SendReport report = new SendReport(out, show, in::count, piped ? 0 : Files.size(file));
-            return report.finish(new FileSender(sender, report).send(events));
+            return report.finish(new FileSender(sender, report, patience).send(events));
         }
     }
 }
