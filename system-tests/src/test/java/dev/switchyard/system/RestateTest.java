@@ -11,6 +11,9 @@ import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.job.Event;
+import dev.switchyard.job.Job;
+import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +23,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -74,23 +76,7 @@ class RestateTest {
         assertThat(recorded(restate(large, "bad"))).isZero();
         assertThat(recorded(restate(large, "v1", "--dry-run"))).isEqualTo(401);
         assertThat(biller.adjustments(null)).hasSize(2);
-        CompletableFuture<Cli> running = CompletableFuture.supplyAsync(() -> restate(large, "v1"));
-        while (!running.isDone()) {
-            Cli export = CLUSTER.run("export", "--from", start(large), "--to", end(large));
-            if (export.exitCode() == 0) {
-                assertThat(export.stdout()
-                                .lines()
-                                .filter(row -> row.contains(",1,15,"))
-                                .count())
-                        .as("an export has every tenant's old sum, or none")
-                        .isIn(199L, 0L);
-            } else {
-                assertThat(export.stderr()).contains("`restate");
-            }
-        }
-        assertThat(recorded(running.join())).isEqualTo(401);
-        CLUSTER.run("export", "--from", start(large), "--to", end(large)).exits(0);
-        restate(large, "v1", "--abandon").exits(0);
+        assertThat(recorded(restate(large, "v1"))).isEqualTo(401);
         assertThat(recorded(restate(large, "v1"))).isZero();
 
         assertThat(biller.invoice("tenant-0", large)).isEqualTo("calls 1 15 / calls 2 3.5");
@@ -204,6 +190,38 @@ class RestateTest {
             assertThatThrownBy(() -> restored.backfill(List.of(event("second", start(restated), 1))))
                     .as("the old cluster may have counted it")
                     .hasMessageContaining("422");
+        }
+    }
+
+    @Test
+    @Order(5)
+    void aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedOrAbandoned() {
+        Window span = Window.containing(600, Instant.now().getEpochSecond() - 7200);
+        biller.backfill(List.of(
+                event("early", start(span), 1), event("poison", end(span).minusSeconds(1), 1)));
+        biller.awaitAdjustments("early", 2);
+        biller.awaitAdjustments("poison", 2);
+        CLUSTER.done("deploy", "picky", "--jar", CLUSTER.jar(DoublesButFailsOnPoison.class));
+        Object[] export = {"export", "--from", start(span), "--to", end(span)};
+
+        restate(span, "picky").exits(3);
+        assertThat(CLUSTER.run(export).exits(1).stderr()).contains("has begun and not finished");
+        restate(span, "picky", "--abandon").exits(0);
+        assertThat(CLUSTER.run(export).exits(0).stdout())
+                .contains("\"early\",\"calls\",2,2,", "\"poison\",\"calls\",1,1,");
+
+        assertThat(recorded(restate(span, "v1"))).isEqualTo(2);
+        assertThat(CLUSTER.run(export).exits(0).stdout()).contains("\"early\",\"calls\",1,1,");
+    }
+
+    public static final class DoublesButFailsOnPoison implements Job {
+        @Override
+        public void process(Event event, Meters meters) {
+            if (event.tenant().equals("poison")) {
+                throw new IllegalStateException("no such plan");
+            }
+            meters.addAsSent();
+            meters.addAsSent();
         }
     }
 }

@@ -84,7 +84,7 @@ public record KafkaSettings(
         return settings;
     }
 
-    /** It writes from the poll loop, which must not wait long. */
+    /** A write that fails is soon followed by a newer one. */
     Properties forBookmarkWriter() {
         Properties settings = over(Map.of());
         settings.putAll(Map.of(

@@ -44,7 +44,6 @@ public final class KafkaSource {
 
     private static final Duration BETWEEN_COMMITS = Duration.ofMillis(100);
     private static final Duration BETWEEN_IDLE_CHECKS = Duration.ofSeconds(1);
-    private static final Duration BETWEEN_BOOKMARKS = Duration.ofMinutes(1);
 
     private final KafkaSettings settings;
     private final Topics topics;
@@ -52,10 +51,10 @@ public final class KafkaSource {
     private final PollLimit limit = new PollLimit(Deliveries.MAX_BYTES / 4);
     private final Offsets offsets;
     private final Places places;
+    private final BookmarkKeeper bookmarks;
     private final Deliveries deliveries;
     private final Outage outage = new Outage("Kafka to commit offsets");
     private long checkedNs = System.nanoTime();
-    private long nextBookmarksNs = checkedNs;
     /** While there are any, nothing more is read. What is in flight may be gone from Kafka too, so it settles first. */
     private List<Gap> gaps = List.of();
 
@@ -66,6 +65,7 @@ public final class KafkaSource {
         this.deliveries = deliveries;
         offsets = new Offsets(consumer);
         places = new Places(consumer, offsets, settings);
+        bookmarks = new BookmarkKeeper(topics);
     }
 
     /** Runs until told to stop, or until a failure that waiting cannot mend. */
@@ -102,9 +102,8 @@ public final class KafkaSource {
                     deliveries.send(records, offsets.track(records));
                 }
             }
-            if (finishInFlight()) {
-                attempt(this::writeBookmarks);
-            }
+            finishInFlight();
+            bookmarks.writeLast(offsets.settled(), PATIENCE);
             if (!gaps.isEmpty()) {
                 throw Gap.failure(gaps);
             }
@@ -123,31 +122,21 @@ public final class KafkaSource {
         }
         long beganNs = System.nanoTime();
         boolean done = attempt(() -> {
-            offsets.commit(checkPlaces(), PATIENCE);
+            Map<String, Uuid> ids = topics.ids(PATIENCE);
+            offsets.commit(ids, PATIENCE);
+            checkPlaces(ids);
             if (deliveries.hasWaited(PATIENCE)) {
                 topics.makeDeadLetters(); // If it was deleted, the producer waits for it for ever.
             }
-            if (System.nanoTime() - nextBookmarksNs >= 0) {
-                writeBookmarks();
-            }
         });
+        bookmarks.writeIfDue(offsets::settled);
         // While the coordinator is away, records may still come. They get as long as the wait for it took.
         checkedNs = System.nanoTime() + (done ? 0 : System.nanoTime() - beganNs);
     }
 
-    private Map<String, Uuid> checkPlaces() {
-        Map<String, Uuid> ids = topics.ids(PATIENCE);
+    private void checkPlaces(Map<String, Uuid> ids) {
         if (places.update(ids, PATIENCE)) {
-            nextBookmarksNs = System.nanoTime();
-        }
-        return ids;
-    }
-
-    private void writeBookmarks() {
-        nextBookmarksNs = System.nanoTime() + BETWEEN_BOOKMARKS.toNanos();
-        if (!offsets.partitions().isEmpty()) {
-            topics.makeBookmarks();
-            new Bookmarks(settings).write(offsets.settled());
+            bookmarks.makeDue();
         }
     }
 
@@ -177,7 +166,7 @@ public final class KafkaSource {
                             partition, offset, truncation.divergentOffsets().get(partition)));
             return;
         }
-        checkPlaces();
+        checkPlaces(topics.ids(PATIENCE));
         Map<TopicPartition, Long> oldest = consumer.beginningOffsets(offsets.partitions(), PATIENCE);
         List<Gap> found = new ArrayList<>();
         oldest.forEach((partition, first) -> {
@@ -217,10 +206,11 @@ public final class KafkaSource {
         deliveries.send(ConsumerRecords.empty(), offsets.seek(partition, offset));
     }
 
-    /** Returns whether Kafka took the offsets. */
-    private boolean finishInFlight() {
+    private void finishInFlight() {
         deliveries.settle(PATIENCE);
-        return !offsets.hasUncommitted() || attempt(() -> offsets.commit(topics.ids(PATIENCE), PATIENCE));
+        if (offsets.hasUncommitted()) {
+            attempt(() -> offsets.commit(topics.ids(PATIENCE), PATIENCE));
+        }
     }
 
     /** While the group is rebalancing or a broker is away, the work waits for the next try. */

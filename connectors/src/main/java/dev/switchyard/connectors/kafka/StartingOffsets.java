@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -56,32 +55,34 @@ final class StartingOffsets {
         }
     }
 
+    /** A group that has offsets in every topic starts without its bookmarks, which the running source then writes. */
     void bookmarkNewTopics() {
         Bookmarks bookmarks = new Bookmarks(settings);
         Set<String> topics = new HashSet<>(settings.topics());
-        bookmarks.read().keySet().forEach(partition -> topics.remove(partition.topic()));
+        Replies.await(admin.listConsumerGroupOffsets(settings.group()).partitionsToOffsetAndMetadata())
+                .keySet()
+                .forEach(partition -> topics.remove(partition.topic()));
+        if (!topics.isEmpty()) {
+            bookmarks.read().keySet().forEach(partition -> topics.remove(partition.topic()));
+        }
         if (topics.isEmpty()) {
             return;
         }
-        Map<TopicPartition, OffsetAndMetadata> committed =
-                Replies.await(admin.listConsumerGroupOffsets(settings.group()).partitionsToOffsetAndMetadata());
         Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
         for (TopicDescription topic :
                 Replies.await(admin.describeTopics(topics).allTopicNames()).values()) {
-            starts(topic, committed).forEach((partition, at) -> starts.put(partition, Offsets.in(topic.topicId(), at)));
+            starts(topic).forEach((partition, at) -> starts.put(partition, Offsets.in(topic.topicId(), at)));
         }
         bookmarks.write(starts);
     }
 
-    private Map<TopicPartition, OffsetAndMetadata> starts(
-            TopicDescription topic, Map<TopicPartition, OffsetAndMetadata> committed) {
+    private Map<TopicPartition, OffsetAndMetadata> starts(TopicDescription topic) {
         Set<TopicPartition> partitions = new HashSet<>();
         topic.partitions().forEach(part -> partitions.add(new TopicPartition(topic.name(), part.partition())));
         OffsetSpec start = settings.start();
-        if (start == null || partitions.stream().anyMatch(partition -> committed.get(partition) != null)) {
+        if (start == null) {
             Map<TopicPartition, OffsetAndMetadata> offsets = find(partitions, OffsetSpec.earliest());
-            offsets.replaceAll((partition, oldest) ->
-                    Objects.requireNonNullElse(committed.get(partition), new OffsetAndMetadata(oldest.offset())));
+            offsets.replaceAll((partition, oldest) -> new OffsetAndMetadata(oldest.offset()));
             return offsets;
         }
         LOG.info("Group {} is new to {}, and skips history as auto.offset.reset says", settings.group(), topic.name());

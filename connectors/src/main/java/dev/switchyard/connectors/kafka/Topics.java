@@ -2,6 +2,7 @@ package dev.switchyard.connectors.kafka;
 
 import dev.switchyard.cli.Failure;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,15 +45,13 @@ record Topics(Admin admin, KafkaSettings settings) {
         makeBookmarks();
     }
 
-    /** With the brokers' defaults, if it is missing. */
+    /** If it is missing. */
     void makeDeadLetters() {
-        make("the dead-letter topic", new NewTopic(settings.deadLetterTopic(), Optional.empty(), Optional.empty()));
+        make("the dead-letter topic", settings.deadLetterTopic(), Optional.empty(), Map.of());
     }
 
     void makeBookmarks() {
-        make(
-                "the compacted topic",
-                new NewTopic(settings.bookmarkTopic(), Optional.of(1), Optional.empty()).configs(COMPACTED));
+        make("the compacted topic", settings.bookmarkTopic(), Optional.of(1), COMPACTED);
     }
 
     /** The ids of the topics that are read, but for those that are missing now. */
@@ -70,13 +69,23 @@ record Topics(Admin admin, KafkaSettings settings) {
         return ids;
     }
 
+    /** As many as the topics that are read, or one broker's outage would stop the source. Brokers default to one. */
+    private Optional<Short> copies() {
+        return Replies.await(admin.describeTopics(settings.topics()).allTopicNames()).values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .map(partition -> (short) partition.replicas().size())
+                .max(Comparator.naturalOrder())
+                .filter(copies -> copies > 1);
+    }
+
     private Set<String> list() {
         return Replies.await(admin.listTopics().names());
     }
 
-    private void make(String what, NewTopic topic) {
+    private void make(String what, String name, Optional<Integer> partitions, Map<String, String> config) {
         try {
-            if (!list().contains(topic.name())) {
+            if (!list().contains(name)) {
+                NewTopic topic = new NewTopic(name, partitions, copies()).configs(config);
                 Replies.await(admin.createTopics(List.of(topic)).all());
             }
         } catch (RetriableException e) {
@@ -84,7 +93,7 @@ record Topics(Admin admin, KafkaSettings settings) {
         } catch (TopicExistsException e) {
             // Another copy was first.
         } catch (KafkaException e) {
-            throw Failure.refused("cannot create " + what + " '" + topic.name() + "': " + KafkaSource.describe(e));
+            throw Failure.refused("cannot create " + what + " '" + name + "': " + KafkaSource.describe(e));
         }
     }
 }

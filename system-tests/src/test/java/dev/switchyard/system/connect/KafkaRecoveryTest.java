@@ -106,6 +106,10 @@ class KafkaRecoveryTest {
             Process source = source("quiet", "");
             TestCluster.await("every record is settled", () -> broker.settled("quiet") == settled);
             stop(source);
+            // A group that has its offsets starts even if its bookmarks cannot be read.
+            try (var producer = broker.producer(Map.of())) {
+                producer.send(new ProducerRecord<>("quiet.dead-letters.bookmarks", new byte[1], new byte[1]));
+            }
         }
 
         assertThat(broker.committed("quiet"))
