@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
 import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -15,8 +17,10 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DifferencesTest {
@@ -45,6 +49,22 @@ class DifferencesTest {
         assertThat(few.largest()).isEqualTo(whole.largest().subList(0, 30));
         assertThat(few.largestShare())
                 .isCloseTo(shares.stream().max(Double::compare).orElseThrow(), withinPercentage(1e-10));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 150, 50, 0", "100, 151, 50, 1", "100, 50, 50, 0", "100, 49, 50, 1", "0, 1, 100, 1"})
+    void aToleranceIsAShareOfTheBasesNumber(long ofBase, long ofCandidate, double tolerance, int forbidden) {
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", tolerance, List.of());
+        Epoch epoch = new Epoch(2, 0, Map.of("v2", BucketSet.ALL), Map.of(), guard, null, null);
+        RowTable base = new RowTable();
+        RowTable candidate = new RowTable();
+        add(base, 0, BigDecimal.valueOf(ofBase));
+        add(candidate, 0, BigDecimal.valueOf(ofCandidate));
+
+        Comparison guarded = Differences.between(new Window(60, 0), epoch, "v1", 62, candidate, base, 1);
+        Comparison inShadow = Differences.between(new Window(60, 0), epoch, "v2", 62, base, candidate, 1);
+
+        assertThat(List.of(guarded, inShadow)).extracting(Comparison::forbidden).containsOnly(forbidden);
     }
 
     private static Comparison compare(RowTable owners, RowTable other, int limit) {

@@ -27,6 +27,16 @@ public final class Decoder {
         return this;
     }
 
+    /** For formats that the same code reads. */
+    public Decoder expectFormat(int oldest, int newest, String what) {
+        int found = getByte();
+        if (found < oldest || found > newest) {
+            throw new MalformedException(
+                    what + " has format " + found + "; this release reads formats " + oldest + " to " + newest);
+        }
+        return this;
+    }
+
     public boolean hasMore() {
         return position < end;
     }

@@ -1,5 +1,6 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
@@ -133,6 +134,12 @@ final class Client {
                     answered.accept(outcome);
                 },
                 () -> machine.after(RETRY_MS, () -> execute(request, answered)));
+    }
+
+    /** Tries once. */
+    void upload(Change.JarChunk chunk) {
+        cluster.<ControlReplica, Void>callLeader(
+                machine, cluster.control, (leader, reply) -> leader.store(chunk), stored -> {}, () -> {});
     }
 
     private record Read(WindowRows rows, @Nullable Epoch owners) {}

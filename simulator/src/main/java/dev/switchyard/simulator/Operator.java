@@ -1,9 +1,11 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.Plan;
 import dev.switchyard.core.control.Ramp;
+import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
@@ -11,6 +13,7 @@ import dev.switchyard.simulator.check.Decisions;
 import dev.switchyard.simulator.world.World;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /** Gives random commands, most of which make sense when they are given. */
@@ -27,6 +30,9 @@ final class Operator {
             Map.of("surcharge_on", Traffic.RARE_ID),
             Map.of("surcharge_on", Traffic.LATE_ID),
             Map.of("surcharge_on", Traffic.LATE_ID, "fee", "0.25", "gauges", "on"));
+
+    private static final List<String> JARS =
+            List.of(Objects.requireNonNull(Simulation.FIRST_JOB.jarSha256()), Tokens.hash("another jar"));
 
     private static final List<String> ADDED_METERS = List.of("fees", "gauge");
 
@@ -51,6 +57,7 @@ final class Operator {
         give(deploy());
         client.machine.every(world.between(900, 3000), wanted, () -> give(next()));
         client.machine.every(100, wanted, this::raceThePlan);
+        client.machine.every(world.between(1000, 9000), wanted, this::uploadAChunk);
     }
 
     private void give(Command command) {
@@ -65,8 +72,14 @@ final class Operator {
         String candidate =
                 ramp != null && midway ? ramp.candidate() : version.equals(config.base()) ? "v" + deployed : version;
         Plan plan = config.livePlan();
+        if (plan != null && world.chance(0.05)) {
+            return repair(world.oneOf(List.of(config.base(), plan.command().version())), config);
+        }
         if (plan != null && world.chance(0.9)) {
             return plan.pausedAtS() != 0 ? new Command.Resume() : new Command.Retire(version);
+        }
+        if (world.chance(0.1)) {
+            return anyCommand(version);
         }
         if (likesGuards && plan == null && world.chance(0.7)) {
             return guardedPlan(config);
@@ -93,6 +106,24 @@ final class Operator {
                         candidate,
                         world.oneOf(List.of(1.0, 30.0, 50.0, 80.0, 100.0)),
                         world.oneOf(List.of(Command.By.values())));
+        };
+    }
+
+    /** Uploads are repeated, overlap and break off. The founding jar is among them. */
+    private void uploadAChunk() {
+        client.upload(new Change.JarChunk(world.oneOf(JARS), world.between(0, 1), 2));
+    }
+
+    /** With no regard to whether it makes sense. */
+    private Command anyCommand(String version) {
+        return switch (world.between(0, 5)) {
+            case 0 -> new Command.Patch(version, world.oneOf(JARS), Map.of(), null, world.chance(0.5));
+            case 1 -> new Command.Retire(version);
+            case 2 -> new Command.Waive(version);
+            case 3 -> Command.RampStart.of(version, List.of(100.0), 0, world.chance(0.5));
+            // All but a bucket or none.
+            case 4 -> new Command.RampSet(version, 99.99, Command.By.BUCKETS, List.of("big"), List.of());
+            default -> new Command.RampSet(version, 99.99, Command.By.BUCKETS, List.of(), List.of("big"));
         };
     }
 
@@ -126,7 +157,8 @@ final class Operator {
             case 3 -> new Command.Patch(version, null, Map.of(), config.base(), true);
             case 4 -> new Command.Patch(version, null, Map.of("fails_on", ""), null, true);
             default ->
-                new Command.Patch(version, null, Map.of("scale", String.valueOf(world.between(2, 9))), null, true);
+                new Command.Patch(
+                        version, null, Map.of("scale", String.valueOf(world.between(2, 9))), null, world.chance(0.7));
         };
     }
 

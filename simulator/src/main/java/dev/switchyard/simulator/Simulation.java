@@ -1,6 +1,7 @@
 package dev.switchyard.simulator;
 
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
@@ -20,6 +21,9 @@ import java.util.stream.IntStream;
 final class Simulation {
     /** A whole hour. */
     static final long START_MS = Instant.parse("2027-01-04T10:00:00Z").toEpochMilli();
+
+    /** Workers run the same job whatever their jar. */
+    static final FirstJob FIRST_JOB = FirstJob.of(new byte[] {'P', 'K'}, Map.of());
 
     private static final List<List<Long>> WINDOW_SIZES =
             List.of(List.of(2L), List.of(2L, 6L), List.of(2L, 4L, 12L), List.of(3L, 9L), List.of(5L, 10L));
@@ -41,8 +45,19 @@ final class Simulation {
                 .toList();
         long keyHigh = world.random.nextLong();
         long keyLow = world.random.nextLong();
-        Charter charter =
-                new Charter(Charter.FORMAT, "simulated", "", keyHigh, keyLow, "", settings, retention, false, members);
+        Charter charter = new Charter(
+                Charter.FORMAT,
+                "simulated",
+                "",
+                keyHigh,
+                keyLow,
+                "",
+                settings,
+                retention,
+                false,
+                members,
+                false,
+                FIRST_JOB);
         referee = new Referee(world, charter);
         cluster = new Cluster(world, charter, referee::committed);
         client = new Client(cluster, referee);

@@ -6,12 +6,15 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.leader.Status.Phase;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Usage;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A guard's long life, with minutes and hours. The candidate bills 10 more for an event whose id starts with "rare". */
 class GuardingTest {
@@ -76,6 +79,54 @@ class GuardingTest {
         assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 401");
         assertThat(config().base()).isEqualTo("v3");
         assertThat(config().builds().get("v2").settings()).isEmpty();
+    }
+
+    @Test
+    void aRecomputeDoesNotCopyWhatTheBasesOldBuildComputed() {
+        completePlan(0);
+        script.order(new Command.Patch("v1", null, Map.of("scale", "2"), null, true));
+        script.order(new Command.Rollback(true));
+
+        assertThat(sealedHour()).isEqualTo("v2 counts 4 and sums 800");
+    }
+
+    @Test
+    void aPatchToTheBasesNewCodeIsNotUndoneByItsOldRows() {
+        completePlan(0);
+        script.until(3900); // Both have committed the last event, so the patch alone shows no difference.
+        script.order(new Command.Patch("v1", null, Map.of("scale", "2"), null));
+        String jar = config().builds().get("v1").jarSha256();
+        script.order(new Command.Patch("v2", jar, Map.of("scale", "2", "surcharge_on", ""), null, true));
+
+        assertThat(sealedHour()).isEqualTo("v2 counts 4 and sums 800");
+        assertThat(config().ramp().phase()).isEqualTo(Phase.COMPLETE);
+    }
+
+    @Test
+    void aRepairAfterTheBaseWasPatchedSealsOneBuildsRows() {
+        completePlan(0);
+        script.order(new Command.Patch("v1", null, Map.of("scale", "10"), null, true));
+        sendAt(5400, "calls", "e");
+
+        assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 4010");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void anOldGuardRepairsItsWindowsButTakesBackNoLaterPatchOrRamp(boolean patched, boolean ramped) {
+        completePlan(0);
+        script.order(new Command.Rollback());
+        if (patched) {
+            script.order(new Command.Patch("v2", null, Map.of("scale", "2"), null));
+        }
+        if (ramped) {
+            script.order(Command.RampSet.of("v2", 100, Command.By.BUCKETS));
+        }
+        Build chosen = config().builds().get("v2");
+        sendAt(5400, "calls", "rare-1");
+
+        assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 401");
+        assertThat(config().builds().get("v2")).isEqualTo(chosen);
     }
 
     @Test

@@ -33,6 +33,7 @@ final class Operator {
 
     private final ClusterApi node;
     private final JsonNode status;
+    private boolean hasCommanded;
 
     private Operator(ClusterApi node, JsonNode status) {
         this.node = node;
@@ -136,8 +137,16 @@ final class Operator {
         return node.withPatience(Duration.ZERO).withTimeout(timeout).post(path, Map.of(), JsonNode.class);
     }
 
+    /** Says what it has seen, so that the command cannot undo a later one however long it is held up. */
     Outcome execute(Command command) {
-        return post("/v1/commands", command);
+        JsonNode seen = hasCommanded ? get(STATUS) : status;
+        hasCommanded = true;
+        return post(
+                "/v1/commands"
+                        + (seen.has("revision")
+                                ? "?revision=" + seen.path("revision").asLong()
+                                : ""),
+                command);
     }
 
     Outcome post(String path, Command command) {

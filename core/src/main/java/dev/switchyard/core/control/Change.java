@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Change.Tick.class, name = "tick"),
     @JsonSubTypes.Type(value = Change.Barrier.class, name = "barrier"),
+    @JsonSubTypes.Type(value = Change.Upgrade.class, name = "upgrade"),
     @JsonSubTypes.Type(value = Change.Order.class, name = "order"),
     @JsonSubTypes.Type(value = Change.Step.class, name = "step"),
     @JsonSubTypes.Type(value = Change.Finish.class, name = "finish"),
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Change.Repair.class, name = "repair"),
     @JsonSubTypes.Type(value = Change.Replace.class, name = "replace"),
     @JsonSubTypes.Type(value = Change.Loaded.class, name = "loaded"),
+    @JsonSubTypes.Type(value = Change.Fence.class, name = "fence"),
     @JsonSubTypes.Type(value = Change.Joined.class, name = "joined"),
     @JsonSubTypes.Type(value = Change.Moves.class, name = "moves"),
     @JsonSubTypes.Type(value = Change.Split.class, name = "split"),
@@ -33,12 +35,16 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Change.JarChunk.class, name = "jar_chunk")
 })
 public sealed interface Change {
-    int FORMAT = 1;
+    /** Format 1, up to release 0.3, has fewer kinds and fields. */
+    int FORMAT = 2;
 
     record Tick(long timeS) implements Change {}
 
     /** Changes nothing. A leader that sees its own applied knows that it has applied all before it. */
     record Barrier(long mark) implements Change {}
+
+    /** Entries before the first of these follow the rules of release 0.3, so that a replay does what they did. */
+    record Upgrade() implements Change {}
 
     /**
      * An operator's command, with what only the leader can find out.
@@ -47,6 +53,7 @@ public sealed interface Change {
      * @param objection why the ledger's or the nodes' state forbids it, if it would change anything
      * @param sealedS which windows were sealed a moment ago; null if the ledger does not answer, or it does not matter
      * @param guards false in entries up to release 0.2, whose plans held no window from sealing
+     * @param recomputing whether the ledger had yet to finish a recompute of the command's version
      */
     record Order(
             Request request,
@@ -54,7 +61,8 @@ public sealed interface Change {
             @Nullable BucketSet buckets,
             @Nullable String objection,
             @Nullable Map<String, Long> sealedS,
-            boolean guards)
+            boolean guards,
+            boolean recomputing)
             implements Change {}
 
     /**
@@ -83,6 +91,9 @@ public sealed interface Change {
     /** Workers have loaded a new build, or cannot. */
     record Loaded(String version, String build, @Nullable String error) implements Change {}
 
+    /** Workers have had their time to take up a version's new build, so its older ones may commit no more. */
+    record Fence(String version, String build) implements Change {}
+
     /** Nodes that are new, have started for the first time, or have a new address. */
     record Joined(List<Member> members) implements Change {}
 
@@ -108,6 +119,6 @@ public sealed interface Change {
 
     /** Leaves the decoder at the attachment. */
     static Change read(Decoder in) {
-        return in.expectFormat(FORMAT, "a control entry").getJson(Change.class);
+        return in.expectFormat(1, FORMAT, "a control entry").getJson(Change.class);
     }
 }

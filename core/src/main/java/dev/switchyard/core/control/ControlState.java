@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** Control's state machine: a function of its log alone. One thread uses it, and its getters return immutable values. */
 public final class ControlState {
     static final String GUARD = "(guard)";
-    private static final int SNAPSHOT_FORMAT = 1;
+    /** The trail's action for an entry that could not be carried out, and so changed nothing. */
+    public static final String VOID = "void";
+
+    /** Format 1, up to release 0.3, lacks the last three fields. */
+    private static final int SNAPSHOT_FORMAT = 2;
+
     private static final int MAX_TRAIL = 50_000;
     private static final int MAX_ANSWERS = 1024;
     private static final long UNUSED_JAR_S = 3600;
@@ -32,6 +38,12 @@ public final class ControlState {
     public Roster roster;
     /** How far partitions may have trimmed their logs under earlier settings of retention. */
     private long logTrimmedS;
+
+    private boolean upgraded;
+    private Precedence precedence;
+
+    /** The versions whose older builds may still commit. Immutable. */
+    private List<String> unfenced;
 
     private final List<TrailEntry> trail;
     private final Map<String, Outcome> answers = new LinkedHashMap<>();
@@ -48,7 +60,10 @@ public final class ControlState {
             List<TrailEntry> trail,
             List<Answer> answers,
             Map<String, Jar> jars,
-            long logTrimmedS) {}
+            long logTrimmedS,
+            boolean upgraded,
+            @Nullable Precedence precedence,
+            @Nullable List<String> unfenced) {}
 
     private ControlState(Settings settings, Snapshot snapshot) {
         this.settings = settings;
@@ -56,6 +71,9 @@ public final class ControlState {
         config = snapshot.config();
         roster = snapshot.roster();
         logTrimmedS = snapshot.logTrimmedS();
+        upgraded = snapshot.upgraded();
+        precedence = Objects.requireNonNullElse(snapshot.precedence(), Precedence.NONE);
+        unfenced = Objects.requireNonNullElse(snapshot.unfenced(), List.of());
         trail = new ArrayList<>(snapshot.trail());
         snapshot.answers().forEach(answer -> answers.put(answer.id(), answer.outcome()));
         jars = new TreeMap<>(snapshot.jars());
@@ -70,11 +88,21 @@ public final class ControlState {
         Map<String, Jar> jars = jar == null ? Map.of() : Map.of(jar, new Jar(1, 1, 0));
         return new ControlState(
                 charter.settings(),
-                new Snapshot(first, Config.founding(charter), Roster.founding(charter), List.of(), List.of(), jars, 0));
+                new Snapshot(
+                        first,
+                        Config.founding(charter),
+                        Roster.founding(charter),
+                        List.of(),
+                        List.of(),
+                        jars,
+                        0,
+                        false,
+                        null,
+                        null));
     }
 
     public static ControlState restore(Settings settings, Bytes snapshot) {
-        Decoder in = new Decoder(snapshot).expectFormat(SNAPSHOT_FORMAT, "control's snapshot");
+        Decoder in = new Decoder(snapshot).expectFormat(1, SNAPSHOT_FORMAT, "control's snapshot");
         return new ControlState(settings, in.getJson(Snapshot.class));
     }
 
@@ -84,14 +112,56 @@ public final class ControlState {
                 .toList();
         return new Encoder()
                 .putByte(SNAPSHOT_FORMAT)
-                .putJson(new Snapshot(timeline, config, roster, trail, kept, jars, logTrimmedS))
+                .putJson(new Snapshot(
+                        timeline, config, roster, trail, kept, jars, logTrimmedS, upgraded, precedence, unfenced))
                 .bytes();
     }
 
+    /** Never throws: every replica would, and again at each start. An entry that fails changes only the trail. */
     public void apply(Change change) {
+        Runnable undo = undoer();
+        try {
+            follow(change);
+        } catch (RuntimeException failure) {
+            undo.run();
+            String why = failure instanceof Refusal refusal ? refusal.reason() : failure.toString();
+            if (change instanceof Change.Order order) {
+                remember(order.request().id(), Outcome.refused("control failed, and changed nothing: " + why));
+            }
+            String detail = change.getClass().getSimpleName() + ": " + why;
+            // A leader proposes an automatic change again for as long as it is called for.
+            if (trail.isEmpty() || !trail.get(trail.size() - 1).detail().equals(detail)) {
+                note("(cluster)", VOID, detail, null);
+            }
+        }
+        trail.subList(0, Math.max(0, trail.size() - MAX_TRAIL)).clear();
+    }
+
+    /** What puts back all that rules can change. */
+    private Runnable undoer() {
+        Timeline oldTimeline = timeline;
+        Config oldConfig = config;
+        Roster oldRoster = roster;
+        long oldLogTrimmedS = logTrimmedS;
+        List<String> oldUnfenced = unfenced;
+        int notes = trail.size();
+        return () -> {
+            timeline = oldTimeline;
+            config = oldConfig;
+            roster = oldRoster;
+            logTrimmedS = oldLogTrimmedS;
+            unfenced = oldUnfenced;
+            trail.subList(notes, trail.size()).clear();
+        };
+    }
+
+    private void follow(Change change) {
         if (change instanceof Change.Tick tick) {
             timeline = timeline.withTick(tick.timeS());
             jars.entrySet().removeIf(jar -> timeS() - jar.getValue().touchedS() > UNUSED_JAR_S && !inUse(jar.getKey()));
+        } else if (change instanceof Change.Upgrade && !upgraded) {
+            upgraded = true;
+            new UpgradeRules(this, "(cluster)").upgrade();
         } else if (change instanceof Change.Order order) {
             obey(order);
         } else if (change instanceof Change.Step step && step.revision() == config.revision()) {
@@ -106,6 +176,8 @@ public final class ControlState {
             new RecomputeRules(this, "(cluster)").replace(replace);
         } else if (change instanceof Change.Loaded loaded) {
             new VersionRules(this, "(cluster)").loaded(loaded);
+        } else if (change instanceof Change.Fence fence) {
+            new RecomputeRules(this, "(cluster)").fence(fence.version(), fence.build());
         } else if (change instanceof Change.Joined joined) {
             new ClusterRules(this, "(cluster)").join(joined.members());
         } else if (change instanceof Change.Moves moves && moves.rosterRevision() == roster.revision()) {
@@ -129,6 +201,30 @@ public final class ControlState {
 
     public Roster roster() {
         return roster;
+    }
+
+    /** Whether it has applied a {@link Change.Upgrade}. */
+    public boolean isUpgraded() {
+        return upgraded;
+    }
+
+    /** The versions that have a new build, and no fence yet against their older ones. */
+    public List<String> unfenced() {
+        return unfenced;
+    }
+
+    void setUnfenced(String version, boolean lacksFence) {
+        List<String> next = new ArrayList<>(unfenced);
+        next.remove(version);
+        if (lacksFence && upgraded) {
+            next.add(version);
+        }
+        unfenced = List.copyOf(next);
+    }
+
+    /** Whether a new build may have the jar. The founding jar looks incomplete while it is uploaded again. */
+    boolean hasJar(String sha256) {
+        return jarChunks(sha256) > 0 || (upgraded && inUse(sha256));
     }
 
     /** The newest entries before a revision, oldest first. */
@@ -175,9 +271,6 @@ public final class ControlState {
     void note(String actor, String action, String detail, @Nullable Long epoch) {
         long revision = trail.isEmpty() ? 1 : trail.get(trail.size() - 1).revision() + 1;
         trail.add(new TrailEntry(revision, Instant.ofEpochSecond(timeS()), actor, action, detail, epoch));
-        if (trail.size() > MAX_TRAIL) {
-            trail.remove(0);
-        }
     }
 
     boolean noted(String action, String detail) {
@@ -191,11 +284,36 @@ public final class ControlState {
         if (order.revision() != config.revision() || answers.containsKey(request.id())) {
             return;
         }
-        try {
-            remember(request.id(), decide(order, request.command(), request.actor()));
-        } catch (Refusal refusal) {
-            remember(request.id(), Outcome.refused(refusal.reason()));
+        if (upgraded && isRevoked(request.actor())) {
+            remember(request.id(), Outcome.refused("the token " + request.actor() + " has been revoked"));
+            return;
         }
+        if (precedence.isOvertaken(request)) {
+            remember(request.id(), Outcome.refused(Precedence.OVERTAKEN));
+            return;
+        }
+        Runnable undo = undoer();
+        Outcome outcome;
+        try {
+            outcome = decide(order, request.command(), request.actor());
+        } catch (Refusal refusal) {
+            undo.run();
+            outcome = Outcome.refused(refusal.reason());
+        }
+        remember(request.id(), outcome);
+        String subject = Precedence.subject(request.command());
+        // A rollback that finds no ramp must hold too, against a first step that is still on its way.
+        boolean holds = outcome.succeeded() || (request.command() instanceof Command.Rollback && config.ramp() == null);
+        if (upgraded && subject != null && holds) {
+            config = config.revision() == order.revision() ? config.revised() : config;
+            precedence = precedence.with(subject, config.revision());
+        }
+    }
+
+    /** The node that took the command may not have heard yet. */
+    private boolean isRevoked(String token) {
+        return config.tokens().values().stream().noneMatch(grant -> grant.name().equals(token))
+                && noted("token_revoke", token);
     }
 
     private Outcome decide(Change.Order order, Command command, String actor) {
@@ -223,7 +341,7 @@ public final class ControlState {
                     "the last ramp is now that of " + last + ", so nothing was rolled back");
             return rollback.recompute() ? recomputes.rollback(order) : ramps.rollback("rolled back by " + actor);
         } else if (command instanceof Command.Waive waive) {
-            return recomputes.waive(waive.version(), order.sealedS());
+            return recomputes.waive(waive.version(), order);
         } else if (command instanceof Command.SetRetention) {
             logTrimmedS = logKeptAfterS();
         }

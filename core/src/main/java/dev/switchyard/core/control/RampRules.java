@@ -128,7 +128,13 @@ public final class RampRules {
         long number = state.timeline.routing().newestNumber() + 1;
         return start.allowDiff()
                 ? null
-                : new GuardTerms(number, start.version(), base, start.tolerancePercent(), start.expectDiff());
+                : new GuardTerms(
+                        number,
+                        start.version(),
+                        base,
+                        start.tolerancePercent(),
+                        start.expectDiff(),
+                        state.isUpgraded());
     }
 
     void step(Change.Step change) {
@@ -137,7 +143,7 @@ public final class RampRules {
         Command.RampSet step = plan.nextStep();
         Map<String, BucketSet> shadows =
                 plan.command().allowDiff() || change.guards() ? Map.of() : Map.of(ramp.from(), change.buckets());
-        // A plan that an earlier release began gets its guard here. One whose guard was waived goes on without.
+        // Release 0.3 gave an older plan its guard here. One whose guard was waived goes on without.
         GuardTerms guard = change.guards() && ramp.guard() == 0
                 ? terms(plan.command(), ramp.from())
                 : state.timeline.routing().newest().guard();
@@ -152,6 +158,21 @@ public final class RampRules {
                 ramp.reply(),
                 guard == null ? ramp.guard() : guard.number()));
         state.note(actor, "ramp_step", stepReply(step, epoch).message() + change.note(), epoch.number());
+    }
+
+    /** A plan that release 0.2 or earlier began has no guard. */
+    void guardOlderPlan() {
+        Ramp ramp = state.config.ramp();
+        Plan plan = state.config.livePlan();
+        GuardTerms guard =
+                ramp == null || plan == null || ramp.guard() != 0 ? null : terms(plan.command(), ramp.from());
+        if (ramp != null && guard != null) {
+            Epoch newest = state.timeline.routing().newest();
+            Epoch epoch = add(newest.owners(), ramp.phase() == Phase.SHADOW ? newest.shadows() : Map.of(), guard);
+            state.config = state.config.withRamp(
+                    new Ramp(ramp.from(), ramp.step(), ramp.phase(), plan, null, ramp.reply(), guard.number()));
+            state.note(actor, "guard", ramp.candidate() + "'s windows are guarded from now on", epoch.number());
+        }
     }
 
     void finish() {

@@ -5,6 +5,7 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,14 @@ final class RecomputeRules {
         if (versions.changesNothing(patch) && isRecomputed(version)) {
             return recomputing(versions.patch(patch), version);
         }
-        Scope scope = checkedScope(version, patch.like(), order);
+        String like = modelOf(patch, order);
+        long supersedes = supersedes(version, order);
+        // If its build cannot load, the earlier recompute begins again from the log that this one has kept.
+        boolean needsWholeLog =
+                supersedes != 0 && !Objects.equals(like, orderOf(supersedes).like());
+        Scope scope = checkedScope(version, needsWholeLog ? null : like, order);
         Outcome patched = versions.patch(patch);
-        hold(version, patched.reply().path("build").asText(), patch.like(), scope);
+        hold(version, patched.reply().path("build").asText(), like, scope, supersedes);
         return recomputing(patched, version);
     }
 
@@ -54,7 +60,7 @@ final class RecomputeRules {
         }
         Scope scope = checkedScope(version, ramp.from(), order);
         Outcome reply = ramps.rollback(reason);
-        hold(version, versions.adopt(version, ramp.from()).id(), ramp.from(), scope);
+        hold(version, versions.adopt(version, ramp.from()).id(), ramp.from(), scope, 0);
         return recomputing(reply, version);
     }
 
@@ -66,37 +72,172 @@ final class RecomputeRules {
             new RampRules(state, actor).rollback(repair.reason());
         } else {
             state.note(actor, "repair", repair.reason(), null);
+            if (state.isUpgraded() && hasMovedOn(terms)) {
+                repairOnly(terms);
+                return;
+            }
         }
         Build build = new VersionRules(state, actor).adopt(terms.candidate(), terms.base());
-        hold(terms.candidate(), build.id(), terms.base(), scope(terms.candidate(), terms.base(), repair.sealedS()));
+        hold(terms.candidate(), build.id(), terms.base(), scope(terms.candidate(), terms.base(), repair.sealedS()), 0);
+    }
+
+    /** Whether an operator has since given the candidate other code or another ramp, which an old guard must not undo. */
+    private boolean hasMovedOn(GuardTerms terms) {
+        JobVersion candidate = VersionRules.deployed(state.config, terms.candidate());
+        Recomputes known = recomputes();
+        long ended = known.lastEpochOf(terms);
+        boolean rebuilt = state.unfenced().contains(candidate.name())
+                || !known.ordersAfter(ended, LedgerOrder.Kind.FENCE, candidate.name())
+                        .isEmpty();
+        boolean adopted = known.ordersAfter(terms.number(), LedgerOrder.Kind.HOLD, candidate.name()).stream()
+                .anyMatch(hold -> terms.base().equals(hold.like())
+                        && hold.build().equals(candidate.build().id())
+                        && (hold.reach() == null || hold.reach().onlyGuard() == 0));
+        return candidate.trial() != null
+                || (!runsCodeOf(terms.base(), candidate.build())
+                        && ((rebuilt && !adopted) || known.isRampedAgain(terms)));
+    }
+
+    private void repairOnly(GuardTerms terms) {
+        String version = terms.candidate();
+        String build = VersionRules.deployed(state.config, version).build().id();
+        var reach = new LedgerOrder.Reach(
+                0,
+                terms.number(),
+                false,
+                0,
+                VersionRules.deployed(state.config, terms.base()).build().id());
+        long epoch = give(LedgerOrder.hold(version, state.timeS(), build, terms.base(), null, reach));
+        state.note(
+                actor,
+                "recompute",
+                "%s keeps its build, and its windows of the earlier ramp take %s's rows"
+                        .formatted(version, terms.base()),
+                epoch);
+    }
+
+    /** From now on the ledger takes commits only from this build of the version, or a later one. */
+    void fence(String version, String build) {
+        Build running = state.config.builds().get(version);
+        if (state.unfenced().contains(version)
+                && running != null
+                && running.id().equals(build)) {
+            state.setUnfenced(version, false);
+            give(LedgerOrder.fence(version, state.timeS(), build));
+        }
     }
 
     /** The recomputed rows have caught up with the version's own. */
     void replace(Change.Replace replace) {
         LedgerOrder hold = recomputes().hold(replace.version());
-        if (hold != null) {
-            long epoch = give(hold.replacement(state.timeS(), replace.sealedS()));
-            state.note(
-                    actor,
-                    "recomputed",
-                    "%s's unsealed windows now have the rows of build %s".formatted(hold.version(), hold.build()),
-                    epoch);
+        if (hold == null) {
+            return;
         }
+        if (hasLostItsModel(hold)) {
+            Scope scope = scope(hold.version(), null, replace.sealedS());
+            if (scope.needed() && scope.gap() == null) {
+                hold(hold.version(), hold.build(), null, scope, 0);
+                return;
+            }
+        }
+        long epoch = give(hold.replacement(state.timeS(), replace.sealedS()));
+        String detail = hold.reach() != null && hold.reach().onlyGuard() != 0
+                ? "%s's windows of the earlier ramp now have %s's rows".formatted(hold.version(), hold.like())
+                : "%s's unsealed windows now have the rows of build %s".formatted(hold.version(), hold.build());
+        state.note(actor, "recomputed", detail, epoch);
+    }
+
+    /** Whether the version or its model has been patched since, so that the one's rows cannot stand for the other's. */
+    private boolean hasLostItsModel(LedgerOrder hold) {
+        String like = hold.like();
+        Map<String, Build> builds = state.config.builds();
+        Build own = builds.get(hold.version());
+        return like != null
+                && own != null
+                && hold.reach() != null
+                && hold.reach().onlyGuard() == 0
+                && recomputes().guards().stream().anyMatch(hold::follows)
+                && (!runsCodeOf(like, own)
+                        || state.unfenced().contains(like)
+                        || recomputes().fencedAtS(like) > hold.reach().likeSinceS());
     }
 
     /** A recompute cannot go on if its build has failed to load. */
     void buildRefused(JobVersion version) {
         LedgerOrder hold = recomputes().hold(version.name());
-        if (hold != null && Build.isOlder(version.build().id(), hold.build())) {
-            giveUp(version.name(), "its build cannot run");
+        if (hold == null || !Build.isOlder(version.build().id(), hold.build())) {
+            return;
         }
+        LedgerOrder earlier = superseded(hold);
+        while (earlier != null && Build.isOlder(version.build().id(), earlier.build())) {
+            earlier = superseded(earlier);
+        }
+        if (earlier == null) {
+            giveUp(version.name(), "its build cannot run");
+            return;
+        }
+        Long afterS = earlier.replayAfterS() == null ? null : hold.replayAfterS();
+        long epoch = give(LedgerOrder.hold(
+                version.name(), state.timeS(), earlier.build(), earlier.like(), afterS, earlier.reach()));
+        state.note(
+                actor,
+                "recompute",
+                "%s's recompute with build %s begins again".formatted(version.name(), earlier.build()),
+                epoch);
     }
 
-    Outcome waive(String version, @Nullable Map<String, Long> sealedS) {
+    private @Nullable LedgerOrder superseded(LedgerOrder hold) {
+        return hold.reach() == null || hold.reach().supersedes() == 0
+                ? null
+                : orderOf(hold.reach().supersedes());
+    }
+
+    private LedgerOrder orderOf(long epoch) {
+        return Objects.requireNonNull(
+                state.timeline.routing().epochs().get((int) epoch - 1).order());
+    }
+
+    /** The epoch of the version's unfinished recompute; 0 if it has none. */
+    private long supersedes(String version, Change.Order order) {
+        Epoch last = recomputes().lastOrders().get(version);
+        return state.isUpgraded() && last != null && isUnfinished(version, order) ? last.number() : 0;
+    }
+
+    private boolean isUnfinished(String version, Change.Order order) {
+        LedgerOrder last = recomputes().lastOrder(version);
+        return last != null
+                && (last.kind() == LedgerOrder.Kind.HOLD
+                        || (last.kind() == LedgerOrder.Kind.REPLACE && order.recomputing()));
+    }
+
+    /** A guard's base whose code the patch gives, whatever the command calls it, or else the version that it names. */
+    private @Nullable String modelOf(Command.Patch patch, Change.Order order) {
+        if (!state.isUpgraded()) {
+            return patch.like();
+        }
+        Build build =
+                new VersionRules(state, actor).patched(VersionRules.deployed(state.config, patch.version()), patch);
+        return recomputes().activeGuards(Objects.requireNonNullElse(order.sealedS(), Map.of())).stream()
+                .filter(terms -> terms.candidate().equals(patch.version()) && runsCodeOf(terms.base(), build))
+                .map(GuardTerms::base)
+                .findFirst()
+                .orElse(patch.like());
+    }
+
+    private boolean runsCodeOf(String version, Build build) {
+        Build running = state.config.builds().get(version);
+        return running != null && VersionRules.sameCode(running, build);
+    }
+
+    Outcome waive(String version, Change.Order order) {
+        Map<String, Long> sealedS = order.sealedS();
         VersionRules.deployed(state.config, version);
-        boolean held = recomputes().hold(version) != null;
+        boolean held = isUnfinished(version, order);
         boolean guarded = recomputes().activeGuards(sealedS == null ? Map.of() : sealedS).stream()
                 .anyMatch(terms -> terms.candidate().equals(version));
+        GuardTerms planned = state.timeline.routing().newest().guard();
+        // A plan in shadow has a guard, though no window of it yet.
+        guarded |= state.isUpgraded() && planned != null && planned.candidate().equals(version);
         if (held) {
             giveUp(version, "waived");
         }
@@ -118,7 +259,9 @@ final class RecomputeRules {
         JobVersion known = VersionRules.deployed(state.config, version);
         Build newest = known.trial() != null ? known.trial() : known.build();
         LedgerOrder last = recomputes().lastOrder(version);
-        return last != null && last.build().equals(newest.id());
+        return last != null
+                && last.build().equals(newest.id())
+                && (!state.isUpgraded() || (last.reach() != null && last.reach().whole()));
     }
 
     private Scope checkedScope(String version, @Nullable String like, Change.Order order) {
@@ -138,7 +281,9 @@ final class RecomputeRules {
 
     private Scope scope(String version, @Nullable String like, Map<String, Long> sealedS) {
         Recomputes known = recomputes();
-        OptionalLong firstS = known.firstUnsealedS(version, sealedS, window -> !known.hasRowsOf(like, version, window));
+        long likeSinceS = likeSinceS(like);
+        OptionalLong firstS =
+                known.firstUnsealedS(version, sealedS, window -> !known.hasRowsOf(like, likeSinceS, version, window));
         if (firstS.isEmpty()) {
             return new Scope(known.firstUnsealedS(version, sealedS, any -> true).isPresent(), null, null);
         }
@@ -153,12 +298,24 @@ final class RecomputeRules {
         return new Scope(true, trimmedS < state.timeS() ? trimmedS : null, gap);
     }
 
-    private void hold(String version, String build, @Nullable String like, Scope scope) {
+    /** When the model's older builds last could commit, or now if they still can. */
+    private long likeSinceS(@Nullable String like) {
+        return like != null && state.unfenced().contains(like)
+                ? state.timeS()
+                : recomputes().fencedAtS(like);
+    }
+
+    private void hold(String version, String build, @Nullable String like, Scope scope, long supersedes) {
         if (!scope.needed()) {
             return;
         }
-        long epoch = give(new LedgerOrder(
-                LedgerOrder.Kind.HOLD, version, state.timeS(), build, like, scope.replayAfterS(), Map.of()));
+        if (like != null && state.isUpgraded()) {
+            fence(like, VersionRules.deployed(state.config, like).build().id());
+        }
+        LedgerOrder.Reach reach = state.isUpgraded()
+                ? new LedgerOrder.Reach(likeSinceS(like), 0, scope.gap() == null, supersedes, null)
+                : null;
+        long epoch = give(LedgerOrder.hold(version, state.timeS(), build, like, scope.replayAfterS(), reach));
         String gap =
                 scope.gap() == null ? "" : "; unguarded ones stay as they are unless the log has them: " + scope.gap();
         state.note(

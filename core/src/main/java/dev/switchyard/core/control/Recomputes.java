@@ -24,7 +24,7 @@ public record Recomputes(Timeline timeline, Settings settings) {
         Map<String, Epoch> last = new TreeMap<>();
         for (Epoch epoch : timeline.routing().epochs()) {
             LedgerOrder order = epoch.order();
-            if (order != null && order.kind() != LedgerOrder.Kind.WAIVE) {
+            if (order != null && order.kind() != LedgerOrder.Kind.WAIVE && order.kind() != LedgerOrder.Kind.FENCE) {
                 last.put(order.version(), epoch);
             }
         }
@@ -103,9 +103,59 @@ public record Recomputes(Timeline timeline, Settings settings) {
         return firstS == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(firstS);
     }
 
-    /** Whether the ledger already holds what that version computes for the candidate's part of the window. */
-    boolean hasRowsOf(@Nullable String like, String candidate, Window window) {
+    /** The version's orders of one kind, in the epochs after one, oldest first. */
+    List<LedgerOrder> ordersAfter(long epoch, LedgerOrder.Kind kind, String version) {
+        return epochsAfter(epoch).stream()
+                .map(Epoch::order)
+                .filter(order ->
+                        order != null && order.kind() == kind && order.version().equals(version))
+                .map(Objects::requireNonNull)
+                .toList();
+    }
+
+    /** The tick of the version's last fence; 0 if it has none. */
+    long fencedAtS(@Nullable String version) {
+        return version == null
+                ? 0
+                : ordersAfter(0, LedgerOrder.Kind.FENCE, version).stream()
+                        .mapToLong(LedgerOrder::atS)
+                        .max()
+                        .orElse(0);
+    }
+
+    /** The last epoch that has the guard. */
+    long lastEpochOf(GuardTerms terms) {
+        return timeline.routing().epochs().stream()
+                .filter(epoch -> epoch.guard() != null && epoch.guard().number() == terms.number())
+                .mapToLong(Epoch::number)
+                .max()
+                .orElse(terms.number());
+    }
+
+    /** Whether another ramp of the guard's candidate has begun since the guard's own ended. */
+    boolean isRampedAgain(GuardTerms terms) {
+        boolean owned = true;
+        for (Epoch epoch : epochsAfter(lastEpochOf(terms))) {
+            boolean owns = epoch.owners().containsKey(terms.candidate());
+            if ((owns && !owned) || epoch.shadows().containsKey(terms.candidate())) {
+                return true;
+            }
+            owned = owns;
+        }
+        return false;
+    }
+
+    private List<Epoch> epochsAfter(long number) {
+        List<Epoch> all = timeline.routing().epochs();
+        return all.subList((int) number, all.size());
+    }
+
+    /** Whether the ledger already holds what that version's present build computes for the candidate's part of the window. */
+    boolean hasRowsOf(@Nullable String like, long likeSinceS, String candidate, Window window) {
         GuardTerms terms = timeline.routing().guardOf(window.startS());
-        return terms != null && terms.candidate().equals(candidate) && Objects.equals(terms.base(), like);
+        return terms != null
+                && terms.candidate().equals(candidate)
+                && Objects.equals(terms.base(), like)
+                && window.startS() > likeSinceS;
     }
 }

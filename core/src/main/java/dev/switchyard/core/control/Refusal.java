@@ -2,7 +2,7 @@ package dev.switchyard.core.control;
 
 import org.jspecify.annotations.Nullable;
 
-/** A rule forbids a command. It is thrown before anything changes. */
+/** A rule forbids a command. Whatever its entry had changed by then is put back. */
 public final class Refusal extends RuntimeException {
     private Refusal(String message) {
         super(message, null, false, false);

@@ -77,11 +77,13 @@ final class VersionRules {
     /** Gives a version another's code at once. That is running, so it needs no trial. */
     Build adopt(String name, String like) {
         JobVersion version = deployed(state.config, name);
-        Build build = patched(version, new Command.Patch(name, null, Map.of(), like));
+        Build model = deployed(state.config, like).build();
+        Build build = nextBuild(name, model.jarSha256(), model.settings());
         if (version.trial() == null && sameCode(version.build(), build)) {
             return version.build();
         }
         state.config = state.config.withVersion(new JobVersion(name, build, Stage.DEPLOYED, null));
+        state.setUnfenced(name, true);
         state.note(actor, "patch", name + " to " + describe(build) + ", like " + like, null);
         new RampRules(state, actor).rebuilt(name);
         return build;
@@ -99,6 +101,7 @@ final class VersionRules {
         }
         if (loaded.error() == null) {
             state.config = state.config.withVersion(new JobVersion(version.name(), build, Stage.DEPLOYED, null));
+            state.setUnfenced(version.name(), !first);
             state.note(actor, "build_ready", version.name() + " runs build " + build.id(), null);
             new RampRules(state, actor).rebuilt(version.name());
         } else {
@@ -123,17 +126,21 @@ final class VersionRules {
             Refusal.unless(
                     ramp == null || !ramp.unfinished() || !ramp.candidate().equals(name),
                     name + " is the candidate of a ramp; first run: switchyard rollback");
+            Refusal.unless(
+                    !state.isUpgraded() || !name.equals(state.config.base()),
+                    name + " is the base of a ramp; first take that to 100");
             Refusal.ifAny(objection);
             if (ramp != null && ramp.livePlan() != null && ramp.from().equals(name)) {
                 new RampRules(state, actor).finish();
             }
             state.config = state.config.withVersion(version.at(Stage.RETIRED));
+            state.setUnfenced(name, false);
             state.note(actor, "retire", name, null);
         }
         return Outcome.done(name + " is retired", Map.of("version", name, "state", "retired"));
     }
 
-    private Build patched(JobVersion version, Command.Patch patch) {
+    Build patched(JobVersion version, Command.Patch patch) {
         if (patch.like() != null) {
             Build model = deployed(state.config, patch.like()).build();
             return newBuild(version.name(), model.jarSha256(), model.settings());
@@ -146,11 +153,15 @@ final class VersionRules {
     }
 
     private Build newBuild(String version, @Nullable String jar, Map<String, String> settings) {
-        Refusal.unless(jar == null || state.jarChunks(jar) > 0, "the cluster has no jar " + jar + "; upload it first");
+        Refusal.unless(jar == null || state.hasJar(jar), "the cluster has no jar " + jar + "; upload it first");
+        return nextBuild(version, jar, settings);
+    }
+
+    private Build nextBuild(String version, @Nullable String jar, Map<String, String> settings) {
         return new Build(Build.id(version, state.config.revision() + 1), jar, new TreeMap<>(settings));
     }
 
-    private static boolean sameCode(Build one, Build other) {
+    static boolean sameCode(Build one, Build other) {
         return Objects.equals(one.jarSha256(), other.jarSha256())
                 && one.settings().equals(other.settings());
     }

@@ -76,7 +76,8 @@ final class GuardedWindow {
     final GuardTerms terms;
 
     private final RowSpace space;
-    private final SpillTable base;
+    private SpillTable base;
+
     /** Null while it would equal the base's. */
     private @Nullable SpillTable candidate;
 
@@ -195,6 +196,12 @@ final class GuardedWindow {
     /** All that the base has committed so far and that is folded. */
     RunSet baseRows() {
         return base.rows();
+    }
+
+    /** Takes the base's folded rows as its present build computes them. {@link #replaced} must follow. */
+    void rebase(SpillTable rows) {
+        base.discard();
+        base = rows;
     }
 
     /**

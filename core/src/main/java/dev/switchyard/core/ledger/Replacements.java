@@ -36,6 +36,9 @@ final class Replacements {
     /** By version, its last order to replace. An earlier build may still be running, and its later commits must not count. */
     private final Map<String, LedgerOrder> fences = new TreeMap<>();
 
+    /** By version, its last patch's fence. A node that missed the patch may come back at any time. */
+    private final Map<String, LedgerOrder> patches = new TreeMap<>();
+
     Replacements(Settings settings, Progress progress, RowSpace space, WindowBook book, GuardedWindows guarded) {
         this.settings = settings;
         this.progress = progress;
@@ -51,6 +54,7 @@ final class Replacements {
             case REPLACE -> beginReplacing(order);
             case RELEASE -> end(version);
             case WAIVE -> guarded.waive(version);
+            case FENCE -> patches.put(version, order);
         }
     }
 
@@ -58,7 +62,7 @@ final class Replacements {
         String version = replacement.order.version();
         Replacement earlier = underWay.put(version, replacement);
         if (earlier != null) {
-            dropRows(earlier);
+            abandon(earlier);
         }
         progress.hold(version);
         Long afterS = replacement.order.replayAfterS();
@@ -87,9 +91,16 @@ final class Replacements {
     private void end(String version) {
         Replacement ended = underWay.remove(version);
         if (ended != null) {
-            dropRows(ended);
+            abandon(ended);
         }
         progress.release(version);
+    }
+
+    private void abandon(Replacement replacement) {
+        dropRows(replacement);
+        if (replacement.isOrdered()) {
+            progress.cursors(Lane.owner(replacement.order.version())).capAt(Long.MAX_VALUE);
+        }
     }
 
     private void dropRows(Replacement replacement) {
@@ -108,6 +119,10 @@ final class Replacements {
     /** Whether a commit comes from a build that was patched, for rows that must be the new build's. */
     boolean isOutdated(Commit commit) {
         String version = commit.lane().version();
+        LedgerOrder patch = patches.get(version);
+        if (patch != null && Build.isOlder(commit.build(), patch.build())) {
+            return true;
+        }
         Replacement replacement = underWay.get(version);
         if (commit.lane().role() == Lane.Role.REPLAY && replacement != null) {
             return Build.isOlder(commit.build(), replacement.order.build());
@@ -157,15 +172,11 @@ final class Replacements {
     private boolean hasAllRows(Replacement replacement) {
         LedgerOrder order = replacement.order;
         Stream<Lane> guards = guarded.guardsOf(order.version()).stream()
-                .filter(terms -> suppliesRows(terms, order))
+                .filter(order::follows)
                 .map(GuardTerms::baseLane);
         return Stream.concat(Stream.of(Lane.owner(order.version()), replacement.replayLane()), guards)
                 .filter(progress.lanes()::containsKey)
                 .allMatch(lane -> progress.lowestHereS(lane) >= order.atS());
-    }
-
-    private static boolean suppliesRows(GuardTerms terms, LedgerOrder order) {
-        return terms.base().equals(order.like());
     }
 
     private void replaceAll(Replacement replacement) {
@@ -193,7 +204,10 @@ final class Replacements {
             guard.foldThrough(order.atS());
         }
         SpillTable rows;
-        if (guard != null && suppliesRows(guard.terms, order)) {
+        if (guard != null && order.follows(guard.terms)) {
+            if (order.outdatesGuardAt(window.startS()) && replacement.replays(window)) {
+                guard.rebase(replacement.takeReplayed(window));
+            }
             rows = space.copyOf(guard.baseRows());
             guard.replaced(order.atS(), null);
         } else if (replacement.replays(window)) {
@@ -212,15 +226,19 @@ final class Replacements {
         if (later != null) {
             rows.takeAll(later);
         }
-        book.replace(window, order, replacement.shownAtS, buckets, rows);
+        book.replace(window, order.credited(), replacement.shownAtS, buckets, rows);
     }
 
     void write(Encoder out) {
-        out.putList(fences.values(), out::putJson).putList(underWay.values(), each -> each.write(out));
+        List<LedgerOrder> all = Stream.concat(fences.values().stream(), patches.values().stream())
+                .toList();
+        out.putList(all, out::putJson).putList(underWay.values(), each -> each.write(out));
     }
 
     void read(Decoder in) {
-        in.getList(each -> each.getJson(LedgerOrder.class)).forEach(fence -> fences.put(fence.version(), fence));
+        in.getList(each -> each.getJson(LedgerOrder.class))
+                .forEach(fence ->
+                        (fence.kind() == LedgerOrder.Kind.FENCE ? patches : fences).put(fence.version(), fence));
         for (Replacement each : in.getList(stored -> Replacement.read(stored, space))) {
             underWay.put(each.order.version(), each);
             cap(each);

@@ -80,6 +80,7 @@ public final class EpochJson {
         String base = "";
         double tolerancePercent = 0;
         List<String> expectDiff = new ArrayList<>();
+        boolean ofBase = false;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
             switch (in.currentName()) {
@@ -87,6 +88,7 @@ public final class EpochJson {
                 case "candidate" -> candidate = in.getText();
                 case "base" -> base = in.getText();
                 case "tolerance_percent" -> tolerancePercent = in.getDoubleValue();
+                case "of_base" -> ofBase = in.getBooleanValue();
                 case "expect_diff" -> {
                     while (in.nextToken() == JsonToken.VALUE_STRING) {
                         expectDiff.add(in.getText());
@@ -95,7 +97,7 @@ public final class EpochJson {
                 default -> in.skipChildren();
             }
         }
-        return new GuardTerms(number, candidate, base, tolerancePercent, List.copyOf(expectDiff));
+        return new GuardTerms(number, candidate, base, tolerancePercent, List.copyOf(expectDiff), ofBase);
     }
 
     private static Map<String, BucketSet> readBuckets(JsonParser in) throws IOException {

@@ -8,8 +8,14 @@ import java.util.List;
  * @param number the first epoch of its plan
  * @param tolerancePercent by how much a row's count or sum may differ
  * @param expectDiff the meters that may differ by any amount
+ * @param ofBase whether the tolerance is a share of the base's number. Up to release 0.3 it was of the larger side.
  */
-public record GuardTerms(long number, String candidate, String base, double tolerancePercent, List<String> expectDiff) {
+public record GuardTerms(
+        long number, String candidate, String base, double tolerancePercent, List<String> expectDiff, boolean ofBase) {
+    public GuardTerms(long number, String candidate, String base, double tolerancePercent, List<String> expectDiff) {
+        this(number, candidate, base, tolerancePercent, expectDiff, true);
+    }
+
     public Lane baseLane() {
         return new Lane(base, Lane.Role.GUARD, number);
     }
@@ -18,7 +24,7 @@ public record GuardTerms(long number, String candidate, String base, double tole
         return new Lane(candidate, Lane.Role.CLEARANCE, number);
     }
 
-    /** For a row that differs, by this share of the larger side. */
+    /** For a row that differs, by this share. */
     public boolean allows(String meter, double share) {
         return expectDiff.contains(meter) || (tolerancePercent > 0 && share <= tolerancePercent / 100);
     }

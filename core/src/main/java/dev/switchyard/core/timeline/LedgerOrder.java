@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param like the version whose code that build has. Windows that it guards take its rows, with no replay.
  * @param replayAfterS the tick after which the log is read again; null if it is not
  * @param sealedS for a replacement: which windows the ledger's root had sealed when it began to hold the rest
+ * @param reach null in orders up to release 0.3, and in those that recompute nothing
  */
 public record LedgerOrder(
         Kind kind,
@@ -20,7 +21,25 @@ public record LedgerOrder(
         String build,
         @Nullable String like,
         @Nullable Long replayAfterS,
-        Map<String, Long> sealedS) {
+        Map<String, Long> sealedS,
+        @Nullable Reach reach) {
+
+    /**
+     * Which rows a recompute replaces, and with what.
+     *
+     * @param likeSinceS the model was patched at this tick, so its rows as a guard are of its present build only in windows
+     *     that start later. A replay replaces the earlier ones, on both sides.
+     * @param onlyGuard unless 0, only this guard's windows change, and the version keeps its own code
+     * @param whole whether it covers every unsealed window of the version
+     * @param supersedes the epoch of the unfinished recompute whose place it took; 0 if there was none
+     * @param modelBuild with {@code onlyGuard}, the build whose rows those windows get
+     */
+    public record Reach(
+            long likeSinceS,
+            long onlyGuard,
+            boolean whole,
+            long supersedes,
+            @Nullable String modelBuild) {}
 
     public enum Kind {
         /** Seal none of its windows, and compute them again on the side. */
@@ -30,15 +49,49 @@ public record LedgerOrder(
         /** Give up a hold. */
         RELEASE,
         /** Stop guarding its windows. */
-        WAIVE
+        WAIVE,
+        /** Take no more commits from its builds before {@code build}. */
+        FENCE
     }
 
     public static LedgerOrder of(Kind kind, String version, long atS) {
-        return new LedgerOrder(kind, version, atS, "", null, null, Map.of());
+        return new LedgerOrder(kind, version, atS, "", null, null, Map.of(), null);
+    }
+
+    public static LedgerOrder fence(String version, long atS, String build) {
+        return new LedgerOrder(Kind.FENCE, version, atS, build, null, null, Map.of(), null);
+    }
+
+    public static LedgerOrder hold(
+            String version,
+            long atS,
+            String build,
+            @Nullable String like,
+            @Nullable Long replayAfterS,
+            @Nullable Reach reach) {
+        return new LedgerOrder(Kind.HOLD, version, atS, build, like, replayAfterS, Map.of(), reach);
+    }
+
+    /** Whether the version's windows under that guard are to match the guard's rows. */
+    public boolean follows(GuardTerms terms) {
+        return terms.candidate().equals(version)
+                && terms.base().equals(like)
+                && (reach == null || reach.onlyGuard() == 0 || reach.onlyGuard() == terms.number());
+    }
+
+    /** Whether a guard's rows in the windows that start then may be from an older build of the model. */
+    public boolean outdatesGuardAt(long windowStartS) {
+        return reach != null && windowStartS <= reach.likeSinceS();
+    }
+
+    /** With the build that windows should name for their new rows. */
+    public LedgerOrder credited() {
+        String model = reach == null ? null : reach.modelBuild();
+        return model == null ? this : new LedgerOrder(kind, version, atS, model, like, replayAfterS, sealedS, reach);
     }
 
     /** What follows this hold. */
     public LedgerOrder replacement(long timeS, Map<String, Long> sealedAtHoldS) {
-        return new LedgerOrder(Kind.REPLACE, version, timeS, build, like, replayAfterS, sealedAtHoldS);
+        return new LedgerOrder(Kind.REPLACE, version, timeS, build, like, replayAfterS, sealedAtHoldS, reach);
     }
 }

@@ -29,7 +29,15 @@ class EpochJsonTest {
                     random.nextBoolean() ? null : new GuardTerms(number, "owners", "v1", 0.25, List.of("base", "a\"b"));
             LedgerOrder order = random.nextBoolean()
                     ? null
-                    : new LedgerOrder(LedgerOrder.Kind.REPLACE, "v1", 9, "v1-b3", "v2", 4L, Map.of("number", 7L));
+                    : new LedgerOrder(
+                            LedgerOrder.Kind.REPLACE,
+                            "v1",
+                            9,
+                            "v1-b3",
+                            "v2",
+                            4L,
+                            Map.of("number", 7L),
+                            new LedgerOrder.Reach(3, 2, true, 1, "v2-b1"));
             epochs.add(new Epoch(
                     number,
                     4_000_000_000L + number,

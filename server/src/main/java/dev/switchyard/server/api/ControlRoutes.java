@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Precedence;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
@@ -50,7 +51,7 @@ final class ControlRoutes {
         return List.of(
                 Route.get("/v1/status", Access.ANY_TOKEN, this::status).withQuery("partial"),
                 Route.get("/v1/trail", Access.READ_ALL, this::trail).withQuery("before", "limit"),
-                Route.post("/v1/commands", Access.OPERATE, this::command),
+                Route.post("/v1/commands", Access.OPERATE, this::command).withQuery("revision"),
                 Route.post("/v1/ramp/preview", Access.OPERATE, this::preview),
                 Route.post("/v1/jars", Access.OPERATE, this::putJar)
                         .withBody(ControlClient.MAX_JAR_BYTES, 2L * ControlClient.MAX_JAR_BYTES));
@@ -94,29 +95,36 @@ final class ControlRoutes {
 
     private CompletableFuture<Response> command(Request request) {
         Command command = request.json(Command.class);
-        CompletableFuture<Outcome> outcome = command instanceof Command.Patch patch
-                ? patch(patch, request.grant())
-                : control.execute(command, request.grant());
-        return outcome.thenApply(ControlRoutes::render);
+        Grant grant = request.grant();
+        long given = request.number("revision", 0, Long.MAX_VALUE, -1);
+        return (given < 0 ? control.seenRevision() : CompletableFuture.completedFuture(given))
+                .thenCompose(seen -> command instanceof Command.Patch patch
+                        ? patch(patch, grant, seen)
+                        : control.execute(command, grant, seen))
+                .thenApply(ControlRoutes::render);
     }
 
     /** Also recomputes if the old build's commits may lack additions. A patch must get through even if that cannot. */
-    private CompletableFuture<Outcome> patch(Command.Patch patch, Grant grant) {
+    private CompletableFuture<Outcome> patch(Command.Patch patch, Grant grant, long seen) {
         return control.status()
                 .thenApply(status -> status.stuck().stream()
                         .anyMatch(stuck -> stuck.version().equals(patch.version())
                                 && stuck.event().spoilsCommits()))
                 .exceptionally(failure -> false)
-                .thenCompose(spoiled -> spoiled ? recomputeOrPatch(patch, grant) : control.execute(patch, grant));
+                .thenCompose(spoiled ->
+                        spoiled ? recomputeOrPatch(patch, grant, seen) : control.execute(patch, grant, seen));
     }
 
-    private CompletableFuture<Outcome> recomputeOrPatch(Command.Patch patch, Grant grant) {
+    private CompletableFuture<Outcome> recomputeOrPatch(Command.Patch patch, Grant grant, long seen) {
         Command recompute = new Command.Patch(patch.version(), patch.jarSha256(), patch.settings(), patch.like(), true);
-        return control.execute(recompute, grant)
+        return control.execute(recompute, grant, seen)
                 .thenCompose(tried -> tried.kind() != Outcome.Kind.REFUSED || patch.recompute()
                         ? CompletableFuture.completedFuture(tried)
-                        : control.execute(patch, grant)
-                                .thenApply(plain -> warned(plain, NOT_RECOMPUTED + tried.message())))
+                        : control.execute(patch, grant, seen)
+                                // A build that did not load has overtaken its own second try.
+                                .thenApply(plain -> plain.message().equals(Precedence.OVERTAKEN)
+                                        ? tried
+                                        : warned(plain, NOT_RECOMPUTED + tried.message())))
                 .thenApply(patched -> warned(patched, SEALED_LACK));
     }
 

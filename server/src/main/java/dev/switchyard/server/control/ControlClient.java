@@ -13,8 +13,15 @@ import java.util.concurrent.CompletableFuture;
 public interface ControlClient {
     int MAX_JAR_BYTES = 64 * 1024 * 1024;
 
-    /** May take a minute: {@code deploy} and {@code patch} wait for workers. */
-    CompletableFuture<Outcome> execute(Command command, Grant grant);
+    /** Never fails. A revision from no later than when a request that was just read was sent. */
+    CompletableFuture<Long> seenRevision();
+
+    /**
+     * May take a minute: {@code deploy}, {@code patch} and a recompute wait for workers.
+     *
+     * @param seenRevision it is refused if another command about the same thing has been done since
+     */
+    CompletableFuture<Outcome> execute(Command command, Grant grant, long seenRevision);
 
     /** Never fails. Without a control leader it is this node's own view, with {@link Status#degraded} set. */
     CompletableFuture<Status> status();

@@ -124,6 +124,10 @@ final class ControlLeaderHost {
                                 request, outcome -> reply.complete(Methods.pack(outcome)), Loops.nowMs()))));
     }
 
+    CompletableFuture<Bytes> revision() {
+        return serve(reply -> reply.complete(Methods.pack(state.config().revision())));
+    }
+
     CompletableFuture<Bytes> preview(Bytes body) {
         Command.RampStart plan = Methods.unpack(body, Command.RampStart.class);
         return serve(reply -> askTraffic()

@@ -56,6 +56,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private static final Duration BUILD_TIMEOUT = Duration.ofSeconds(75);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration LEADERLESS_STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration REVISION_TIMEOUT = Duration.ofSeconds(1);
     private static final long REJOIN_EVERY_MS = 500;
     private static final long NEW_LOGS_EVERY_MS = 50;
 
@@ -65,6 +66,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private final LedgerClient ledger;
     private final ControlFolder folder;
     private final ScheduledExecutorService disk = Loops.start("control-disk");
+    private final ScheduledExecutorService pauses = Loops.start("control-pauses");
+    private final SeenRevision seen;
     private final ViewCopy copy;
     private final NodeClock clock;
     private final LocalReplicas steward;
@@ -94,6 +97,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         this.ledger = ledger;
         folder = new ControlFolder(config);
         copy = new ViewCopy(config.charter(), folder.view(), disk);
+        seen = new SeenRevision(Loops::nowMs, () -> copy.get().config().revision());
         clock = new NodeClock(folder.witness(), wallMs, disk);
         steward = new LocalReplicas(config, copy, clock, workers, vitals);
         poller = new Poller(config, rpc, copy, steward, clock);
@@ -152,6 +156,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
             copy.confirm();
         }
         poller.start();
+        pauses.scheduleWithFixedDelay(seen::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(steward::rejoin, 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(() -> jars.keepOnly(builds().values()), 1, 1, TimeUnit.HOURS);
         return copy.known().copy();
@@ -226,16 +231,23 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     @Override
-    public CompletableFuture<Outcome> execute(Command command, Grant grant) {
+    public CompletableFuture<Long> seenRevision() {
+        return seen.date(ask(Methods.REVISION, REVISION_TIMEOUT, Map.of(), Long.class));
+    }
+
+    @Override
+    public CompletableFuture<Outcome> execute(Command command, Grant grant, long seenRevision) {
         Outcome invalid = CommandCheck.invalid(command, config.charter().settings());
         if (invalid != null) {
             return CompletableFuture.completedFuture(invalid);
         }
-        Request request = new Request(UUID.randomUUID().toString(), grant.name(), command);
+        Request request = new Request(UUID.randomUUID().toString(), grant.name(), command, seenRevision);
         if (command instanceof Command.DeclareCurrent declare) {
             return declareCurrent(declare, request);
         }
-        boolean build = command instanceof Command.Deploy || command instanceof Command.Patch;
+        boolean build = command instanceof Command.Deploy
+                || command instanceof Command.Patch
+                || (command instanceof Command.Rollback rollback && rollback.recompute());
         return ask(Methods.EXECUTE, build ? BUILD_TIMEOUT : CALL_TIMEOUT, request, Outcome.class)
                 .exceptionallyCompose(failure -> Failures.of(failure).kind() == RpcException.Kind.UNREACHABLE
                         ? CompletableFuture.completedFuture(
@@ -272,6 +284,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public void close() {
         poller.close();
+        pauses.shutdown();
         disk.shutdown();
         try {
             // Whoever closes the node may go on to copy or delete its folder.
@@ -313,6 +326,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
                         disk));
         peers.register(Methods.POLL, body -> term().poll(body));
         peers.register(Methods.EXECUTE, body -> term().execute(body));
+        peers.register(Methods.REVISION, body -> term().revision());
         peers.register(Methods.STATUS, body -> term().status());
         peers.register(Methods.PREVIEW, body -> term().preview(body));
         peers.register(Methods.TRAIL, body -> term().trail(body));

@@ -22,6 +22,7 @@ final class Methods {
     static final int TRAIL = 27;
     static final int PUT_CHUNK = 28;
     static final int GET_CHUNK = 29;
+    static final int REVISION = 30;
 
     static final int FORMAT = 1;
     static final int CHUNK_BYTES = 1024 * 1024;

@@ -52,6 +52,7 @@ final class FakeNode implements AutoCloseable {
     final SenderLoops senders = new SenderLoops(0);
 
     FakeNode(HttpLimits limits) {
+        answer("seenRevision", 0L);
         answers.put("onChange", call -> null);
         answers.put("clockTrouble", call -> null);
         answers.put("isInTouch", call -> true);

@@ -53,6 +53,7 @@ class ControlPlaneTest {
     private final List<GroupId> founded = new ArrayList<>();
     private final BlockingQueue<GroupId> rejoined = new LinkedBlockingQueue<>();
     private volatile View peersKnow;
+    private volatile Duration commandTimeout;
     private boolean crashWhileFounding;
 
     @Test
@@ -76,7 +77,7 @@ class ControlPlaneTest {
         state.apply(new Change.Joined(FOUNDERS));
         state.apply(new Change.Tick(1_800_000_000));
         Command create = new Command.CreateToken("reader", Tokens.hash("second"), Grant.Role.READ, null);
-        state.apply(new Change.Order(new Request("r", "ana", create), 0, null, null, null, true));
+        state.apply(new Change.Order(new Request("r", "ana", create), 0, null, null, null, true, false));
         peersKnow = new View(state.config(), state.roster(), state.timeline());
         try (ControlPlane plane = start("a", true)) {
             assertThat(List.of(rejoined.take(), rejoined.take(), rejoined.take()))
@@ -110,13 +111,22 @@ class ControlPlaneTest {
     @Test
     void withNoLeaderACommandIsRefusedAndStatusSaysSo() throws Exception {
         try (ControlPlane plane = start("a", false)) {
-            Outcome outcome = plane.execute(new Command.Rollback(), new Grant("ana", Grant.Role.OPERATE, null))
+            Outcome outcome = plane.execute(new Command.Rollback(), new Grant("ana", Grant.Role.OPERATE, null), 0)
                     .get();
             assertThat(outcome.kind()).isEqualTo(Outcome.Kind.REFUSED);
             Status status = plane.status().get();
             assertThat(status.degraded()).contains("no leader");
             assertThat(status.caughtUp()).isFalse();
             assertThat(status.nodes()).extracting(Status.Node::up).containsExactly(true, false, false);
+        }
+    }
+
+    @Test
+    void aRecomputeIsGivenLongerThanControlHoldsItsAnswer() throws Exception {
+        try (ControlPlane plane = start("a", false)) {
+            plane.execute(new Command.Rollback(true), new Grant("ana", Grant.Role.OPERATE, null), 0)
+                    .get();
+            assertThat(commandTimeout).isGreaterThan(Duration.ofSeconds(30));
         }
     }
 
@@ -137,7 +147,12 @@ class ControlPlaneTest {
     private ControlPlane start(String cluster, boolean found) throws IOException {
         NodeConfig config =
                 new NodeConfig(charter(cluster), FOUNDERS.get(0), "host0", List.of(), data, found, null, Duration.ZERO);
-        GroupCaller nobody = (group, method, timeout, body) -> unreachable();
+        GroupCaller nobody = (group, method, timeout, body) -> {
+            if (method == Methods.EXECUTE) {
+                commandTimeout = timeout;
+            }
+            return unreachable();
+        };
         ControlPlane plane = new ControlPlane(
                 config,
                 new Peers(),

@@ -48,6 +48,16 @@ final class Builds {
     /** By candidate, the epoch of its last waiver. */
     private final Map<String, Long> waived = new HashMap<>();
 
+    /** The guards whose windows took the base's rows, while the candidate kept its own code. */
+    private final Set<Long> repairedGuards = new HashSet<>();
+
+    /** By version, the last. */
+    private final Map<String, LedgerOrder> fences = new HashMap<>();
+
+    boolean isRepaired(Epoch epoch) {
+        return epoch.guard() != null && repairedGuards.contains(epoch.guard().number());
+    }
+
     void saw(List<JobVersion> versions) {
         for (JobVersion version : versions) {
             List<Build> builds = ran.computeIfAbsent(version.name(), name -> new ArrayList<>());
@@ -58,6 +68,10 @@ final class Builds {
     }
 
     void ordered(Change cause, long epoch, LedgerOrder order) {
+        if (order.reach() != null && order.reach().onlyGuard() != 0) {
+            repairedGuards.add(order.reach().onlyGuard());
+            return;
+        }
         if (order.like() != null) {
             models.computeIfAbsent(order.version(), name -> new HashSet<>()).add(order.like());
         }
@@ -66,6 +80,7 @@ final class Builds {
             case REPLACE -> Objects.requireNonNull(recomputes.get(order.version())).order = order;
             case RELEASE -> recomputes.remove(order.version());
             case WAIVE -> waived.put(order.version(), epoch);
+            case FENCE -> fences.put(order.version(), order);
         }
     }
 
@@ -96,21 +111,36 @@ final class Builds {
     /** The settings with which all of a version's rows in that state of a window are computed; null if they may be mixed. */
     @Nullable
     Map<String, String> of(String version, WindowHeader header, Epoch epoch) {
+        if (isRepaired(epoch)
+                && Objects.requireNonNull(epoch.guard()).candidate().equals(version)) {
+            return null; // BadRowsNeverSeal checks how these end.
+        }
         Recompute last = recomputes.get(version);
         if (lifelong(version) != null) {
             return lifelong(version);
+        }
+        LedgerOrder fence = fences.get(version);
+        if (fence != null && header.window().startS() > fence.atS() && guardOf(epoch) == null) {
+            Map<String, String> patched = since(version, fence.build());
+            if (patched != null) {
+                return patched;
+            }
         }
         if (last == null
                 || last.order.kind() != LedgerOrder.Kind.REPLACE
                 || !(header.sealed() || header.asOfS() > last.order.atS())) {
             return null;
         }
-        Map<String, String> since = common(Objects.requireNonNull(ran.get(version)).stream()
-                .filter(build -> !Build.isOlder(build.id(), last.order.build()))
-                .toList());
+        Map<String, String> since = since(version, last.order.build());
         return header.window().startS() > last.order.atS() || reaches(last, header.window(), epoch, since)
                 ? since
                 : null;
+    }
+
+    private @Nullable Map<String, String> since(String version, String first) {
+        return common(Objects.requireNonNull(ran.get(version)).stream()
+                .filter(build -> !Build.isOlder(build.id(), first))
+                .toList());
     }
 
     private boolean reaches(Recompute last, Window window, Epoch epoch, @Nullable Map<String, String> settings) {
@@ -122,10 +152,21 @@ final class Builds {
             // A replay that would spoil a guarded window may leave it alone.
             return guardOf(epoch) != null
                     && guard.base().equals(last.order.like())
-                    && Objects.equals(lifelong(guard.base()), settings);
+                    && Objects.equals(
+                            last.byHand ? lastSettings(guard.base(), last.order) : lifelong(guard.base()), settings);
         }
         Long afterS = last.order.replayAfterS();
         return last.byHand || (afterS != null && window.startS() > afterS);
+    }
+
+    /** Null if the base has been patched to bill differently since the order. */
+    private @Nullable Map<String, String> lastSettings(String base, LedgerOrder order) {
+        LedgerOrder fence = fences.get(base);
+        return fence != null
+                        && order.reach() != null
+                        && fence.atS() <= order.reach().likeSinceS()
+                ? since(base, fence.build())
+                : lifelong(base);
     }
 
     /** Whether a job fails does not change what it bills. */

@@ -1,6 +1,7 @@
 package dev.switchyard.simulator.check;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.ledger.LedgerState;
@@ -40,6 +41,7 @@ final class CommandsHold {
                 Violation.unless(
                         lastOrder.equals("ramp_start") || lastOrder.equals("resume"), "%s after %s", entry, lastOrder);
             case "retire" -> events.windows().forEach(window -> retired(entry.detail(), window));
+            case ControlState.VOID -> throw new Violation("control could not carry out an entry: " + entry);
             default -> {}
         }
     }

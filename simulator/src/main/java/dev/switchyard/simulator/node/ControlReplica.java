@@ -101,6 +101,12 @@ public final class ControlReplica extends Replica<Bytes> {
         leader = null;
     }
 
+    public void store(Change.JarChunk chunk) {
+        if (leader != null && appending != null) {
+            appending.append(chunk.encode(), () -> {});
+        }
+    }
+
     void split() {
         Settings settings = cluster.charter.settings();
         boolean possible = state.roster().births() == null

@@ -24,6 +24,7 @@ final class BuildWatch {
     private final ControlState state;
     private final NodeReports census;
     private final Map<String, Long> sinceMs = new HashMap<>();
+    private final Map<String, Long> unfencedSinceMs = new HashMap<>();
 
     BuildWatch(ControlState state, NodeReports census) {
         this.state = state;
@@ -47,6 +48,24 @@ final class BuildWatch {
         return verdicts;
     }
 
+    /** The fences that are due. Any sooner, and windows would wait for the new build's workers to start. */
+    List<Change.Fence> fences(long nowMs) {
+        List<Change.Fence> fences = new ArrayList<>();
+        Set<String> waiting = new HashSet<>();
+        for (String version : state.unfenced()) {
+            String build = Objects.requireNonNull(state.config.version(version))
+                    .build()
+                    .id();
+            waiting.add(build);
+            long waitedMs = nowMs - unfencedSinceMs.computeIfAbsent(build, id -> nowMs);
+            if (readyEverywhere(version, build, nowMs) || waitedMs > Build.HANDOVER_MS) {
+                fences.add(new Change.Fence(version, build));
+            }
+        }
+        unfencedSinceMs.keySet().retainAll(waiting);
+        return fences;
+    }
+
     /** Whether every node that is {@link #atWork} runs the build under that name. */
     boolean readyEverywhere(String name, String build, long nowMs) {
         int up = atWork(nowMs).size();
@@ -55,17 +74,19 @@ final class BuildWatch {
 
     private Optional<Change.Loaded> judge(String version, String name, String build, long nowMs) {
         List<WorkerReport> reports = reports(name, build, nowMs);
-        for (WorkerReport report : reports) {
-            if (report.loadError() != null || (!report.ready() && report.crashes() >= 2)) {
-                String error =
-                        Objects.requireNonNullElse(report.loadError(), "its worker dies or hangs while it loads");
-                return Optional.of(new Change.Loaded(version, build, error));
-            }
+        List<String> errors = reports.stream()
+                .filter(report -> report.loadError() != null || (!report.ready() && report.crashes() >= 2))
+                .map(report ->
+                        Objects.requireNonNullElse(report.loadError(), "its worker dies or hangs while it loads"))
+                .toList();
+        int nodes = atWork(nowMs).size();
+        if (!errors.isEmpty() && 2 * errors.size() >= nodes) {
+            return Optional.of(new Change.Loaded(version, build, errors.get(0)));
         }
         boolean late = nowMs - sinceMs.computeIfAbsent(build, id -> nowMs) > LOAD_LIMIT_MS;
         // One sick machine must not keep a fix out of the cluster.
-        if (readyEverywhere(name, build, nowMs)
-                || (late && 2 * ready(reports) > atWork(nowMs).size())) {
+        boolean allHaveTried = census.complete(state.roster, nowMs) && ready(reports) + errors.size() >= nodes;
+        if ((allHaveTried || late) && 2 * ready(reports) > nodes) {
             return Optional.of(new Change.Loaded(version, build, null));
         }
         String error = "most nodes had not loaded it after " + LOAD_LIMIT_MS / 1000 + "s; see their logs";

@@ -113,7 +113,7 @@ final class CommandDesk {
 
     private void submit(Open command) {
         // Before the first tick there is no next boundary for an epoch to start at.
-        command.inLog = state.timeS() > 0;
+        command.inLog = state.timeS() > 0 && state.isUpgraded();
         if (command.inLog) {
             log.append(prepare.apply(command.request).encode(), () -> command.inLog = false);
         }
@@ -131,7 +131,9 @@ final class CommandDesk {
     private boolean awaitsRecompute(Open command, Outcome outcome, long nowMs) {
         String version =
                 outcome.succeeded() ? outcome.reply().path("recomputed").asText() : "";
-        return !version.isEmpty() && nowMs - command.sinceMs <= WORKERS_LIMIT_MS && isRecomputing.test(version);
+        return !version.isEmpty()
+                && (state.unfenced().contains(version)
+                        || (nowMs - command.sinceMs <= WORKERS_LIMIT_MS && isRecomputing.test(version)));
     }
 
     /** Null while nodes have yet to act on a command that its caller will rely on at once. */
@@ -157,6 +159,9 @@ final class CommandDesk {
         if (version == null || !version.build().id().equals(build)) {
             return Objects.requireNonNullElse(
                     state.answer(build), Outcome.refused("a later command replaced this build of " + name));
+        }
+        if (kind instanceof Command.Patch) {
+            return state.unfenced().contains(name) ? null : outcome;
         }
         return builds.readyEverywhere(name, build, nowMs) || nowMs - command.sinceMs > WORKERS_LIMIT_MS
                 ? outcome

@@ -103,10 +103,16 @@ public final class ControlLeader {
     /** Does whatever is due, and returns the time by which it must be called again. */
     public long poll(long nowMs) {
         this.nowMs = nowMs;
+        if (!state.isUpgraded() && nowMs >= lookAtMs) {
+            // Before the next tick, which opens windows that an older plan must be guarded in.
+            propose(new Change.Upgrade());
+            lookAtMs = nowMs + LOOK_EVERY_MS;
+        }
         long nextTickMs = tick();
         if (nowMs >= lookAtMs) {
             lookAtMs = nowMs + LOOK_EVERY_MS;
             builds.verdicts(nowMs).forEach(this::propose);
+            builds.fences(nowMs).forEach(this::propose);
             Optional<Change> planned = driver.next(recentLedger(), recentTraffic(), nowMs);
             repairs.next(recentLedger(), nowMs).or(() -> planned).ifPresent(this::propose);
             desk.poll(nowMs);
@@ -126,6 +132,8 @@ public final class ControlLeader {
                 clock.confirm(confirmed.time(), nowMs);
             }
             desk.applied(order, nowMs);
+        } else if (change instanceof Change.Fence) {
+            desk.poll(nowMs);
         } else if (change.equals(barrier)) {
             pastBarrier = true;
         } else if (change instanceof Change.Moves) {
@@ -351,11 +359,10 @@ public final class ControlLeader {
         Map<String, Long> sealedS = seen == null ? null : seen.sealing().sealedS();
         if (seen != null && recomputed != null) {
             sealedS = seen.sealing().sealedOf(recomputed);
-            if (isRecomputing(recomputed) && new Recomputes(state.timeline, state.settings).hold(recomputed) == null) {
-                objection = recomputed + "'s windows are just being replaced; try again in a moment";
-            }
         }
-        return new Change.Order(request, state.config.revision(), buckets, objection, sealedS, true);
+        String held = request.command() instanceof Command.Waive waive ? waive.version() : recomputed;
+        boolean recomputing = seen != null && held != null && isRecomputing(held);
+        return new Change.Order(request, state.config.revision(), buckets, objection, sealedS, true, recomputing);
     }
 
     private @Nullable String recomputedBy(Command command) {

@@ -55,7 +55,8 @@ final class Guard {
         signs = nextSigns;
         nextSigns = new HashMap<>();
         List<String> reasons = new ArrayList<>();
-        if (ledger != null) {
+        boolean waived = ramp.guard() != 0 && state.timeline.routing().newest().guard() == null;
+        if (ledger != null && !waived) {
             difference(ramp, plan, ledger).ifPresent(reasons::add);
         }
         Map<GroupId, NodeReports.Lead> leaders = census.leaders(nowMs);

@@ -90,10 +90,7 @@ final class RepairDriver {
             return false; // A newer leader of control has ended the hold, and this one has not heard.
         }
         long ownerS = lowestS(ledger, Lane.owner(hold.version()));
-        Stream<Lane> guards = known.guards().stream()
-                .filter(terms ->
-                        terms.candidate().equals(hold.version()) && terms.base().equals(hold.like()))
-                .map(GuardTerms::baseLane);
+        Stream<Lane> guards = known.guards().stream().filter(hold::follows).map(GuardTerms::baseLane);
         return ownerS >= state.timeS() - Guard.MAX_LAG_S
                 && Stream.concat(Stream.of(new Lane(hold.version(), Lane.Role.REPLAY, epoch.number())), guards)
                         .allMatch(source -> lowestS(ledger, source) >= ownerS - NEAR_S);

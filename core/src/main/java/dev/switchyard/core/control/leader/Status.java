@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reply of {@code GET /v1/status}.
  *
+ * @param revision rises with every command, and tells control what the sender of the next one has seen
  * @param caughtUp whether every replica is current, so that it is safe to restart a node
  * @param degraded why this status may be old or partial, such as control having no leader; null if it is neither
  * @param warnings what an operator must see to, such as clocks that have jumped
@@ -29,6 +30,7 @@ public record Status(
         String release,
         Instant logTime,
         long epoch,
+        long revision,
         boolean caughtUp,
         @Nullable String degraded,
         List<String> warnings,

@@ -83,6 +83,7 @@ public record StatusReport(
                 Release.NUMBER,
                 Words.time(timeline.timeS()),
                 timeline.routing().newestNumber(),
+                config.revision(),
                 replicasCaughtUp && copying.isEmpty(),
                 degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
                 warnings(nodes, groups, copying),

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     window in which nothing differs counts a row each time that it was committed.
  * @param forbidden how many rows differ by more than the window's guard allows
  * @param largest the differences, the forbidden and then the largest first, at most 100
- * @param largestShare the greatest difference of a count or sum, as a share of the larger side's magnitude (0 to 2)
+ * @param largestShare the greatest difference of a count or sum, as a share of the larger side's magnitude (0 to 2).
+ *     Under a tolerance it is a share of the base's, and 1 where that is zero.
  */
 public record Comparison(
         Window window,

@@ -39,6 +39,7 @@ public final class Differences {
     private static final double ROUNDING = 1e-14;
 
     private final Epoch epoch;
+    private final String version;
     private final int limit;
     private final PriorityQueue<Comparison.Difference> largest = new PriorityQueue<>(BY_SIZE);
     private int rows;
@@ -47,7 +48,8 @@ public final class Differences {
     private int forbidden;
     private double largestShare;
 
-    private Differences(Epoch epoch, int limit) {
+    private Differences(Epoch epoch, String version, int limit) {
+        this.version = version;
         this.epoch = epoch;
         this.limit = limit;
     }
@@ -55,20 +57,20 @@ public final class Differences {
     /** Both tables hold only the buckets to compare. It lists at most {@code limit} differences. */
     public static Comparison between(
             Window window, Epoch epoch, String version, long asOfS, RowTable owners, RowTable other, int limit) {
-        Differences found = new Differences(epoch, limit);
+        Differences found = new Differences(epoch, version, limit);
         found.compare(owners, other);
-        return found.result(window, version, asOfS);
+        return found.result(window, asOfS);
     }
 
     /** The same for any number of rows, of which it holds about a page at a time. */
     public static Comparison between(
             Window window, Epoch epoch, String version, long asOfS, Rows owners, Rows other, int limit) {
-        Differences found = new Differences(epoch, limit);
+        Differences found = new Differences(epoch, version, limit);
         Alignment.forEach(
                 owners.pages(BucketSet.ALL),
                 other.pages(BucketSet.ALL),
                 (left, right) -> found.compare(table(left), table(right)));
-        return found.result(window, version, asOfS);
+        return found.result(window, asOfS);
     }
 
     /** For rows that are known to be equal. */
@@ -102,7 +104,7 @@ public final class Differences {
         });
     }
 
-    private Comparison result(Window window, String version, long asOfS) {
+    private Comparison result(Window window, long asOfS) {
         List<Comparison.Difference> listed =
                 largest.stream().sorted(BY_SIZE.reversed()).toList();
         return new Comparison(
@@ -203,17 +205,30 @@ public final class Differences {
     /** An exact division costs more than all else here, so an estimate first rules out what cannot be the largest. */
     private void noteShare(BigDecimal one, BigDecimal other) {
         BigDecimal gap = gap(one, other);
-        BigDecimal larger = one.abs().max(other.abs());
-        if (gap.doubleValue() > larger.doubleValue() * largestShare * (1 - ROUNDING)) {
-            largestShare = Math.max(largestShare, share(one, other));
+        if (gap.doubleValue() > measure(one, other).doubleValue() * largestShare * (1 - ROUNDING)) {
+            double share = share(one, other);
+            largestShare = Math.max(largestShare, Double.isInfinite(share) ? 1 : share);
         }
     }
 
-    private static double share(BigDecimal one, BigDecimal other) {
-        BigDecimal gap = gap(one, other);
-        return gap.signum() == 0
-                ? 0
-                : gap.divide(one.abs().max(other.abs()), MathContext.DECIMAL64).doubleValue();
+    private double share(BigDecimal owners, BigDecimal other) {
+        BigDecimal gap = gap(owners, other);
+        if (gap.signum() == 0) {
+            return 0;
+        }
+        BigDecimal measure = measure(owners, other);
+        return measure.signum() == 0
+                ? Double.POSITIVE_INFINITY
+                : gap.divide(measure, MathContext.DECIMAL64).doubleValue();
+    }
+
+    /** What a difference is a share of. In shadow the base is the owner, and under the guard it is the other side. */
+    private BigDecimal measure(BigDecimal owners, BigDecimal other) {
+        GuardTerms guard = epoch.guard();
+        if (guard == null || !guard.ofBase() || guard.tolerancePercent() == 0) {
+            return owners.abs().max(other.abs());
+        }
+        return (version.equals(guard.base()) ? other : owners).abs();
     }
 
     private static BigDecimal gap(BigDecimal one, BigDecimal other) {

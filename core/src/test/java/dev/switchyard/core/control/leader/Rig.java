@@ -24,6 +24,7 @@ import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
@@ -94,6 +95,7 @@ final class Rig {
     boolean copying = true;
     boolean committing = true;
     boolean ledgerUp = true;
+    boolean replacementsEnd = true;
     int rows = 10;
     double differingShare;
     ControlState state;
@@ -346,7 +348,8 @@ final class Rig {
         Recomputes known = new Recomputes(state.timeline(), charter.settings());
         Map<String, Map<String, Long>> holds = new TreeMap<>();
         known.lastOrders().keySet().stream()
-                .filter(version -> known.hold(version) != null)
+                .filter(version -> known.hold(version) != null
+                        || (!replacementsEnd && known.lastOrder(version).kind() == LedgerOrder.Kind.REPLACE))
                 .forEach(version -> holds.put(version, sealedS));
         List<Breach> breaches = known.activeGuards(sealedS).stream()
                 .filter(terms ->

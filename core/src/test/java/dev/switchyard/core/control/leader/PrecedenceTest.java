@@ -1,0 +1,61 @@
+package dev.switchyard.core.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Request;
+import dev.switchyard.core.control.cluster.Tokens;
+import dev.switchyard.core.timeline.BucketSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands that were held up on their way to control. */
+class PrecedenceTest {
+    private static final Command STEP = Command.RampSet.of("v2", 100, Command.By.BUCKETS);
+
+    private final Rig rig = new Rig().deployed("v2");
+
+    private Request sentNow(String actor) {
+        return new Request("held up", actor, STEP, rig.status().revision());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"under way", "rolled back", "not begun"})
+    void aStepDoesNotLandAfterALaterRollback(String ramp) {
+        if (!ramp.equals("not begun")) {
+            rig.done(Command.RampSet.of("v2", 5, Command.By.BUCKETS));
+        }
+        if (ramp.equals("rolled back")) {
+            rig.done(new Command.Rollback());
+        }
+        Request step = sentNow("ana");
+        rig.execute(new Command.Rollback());
+        rig.failOver();
+
+        assertThat(rig.send(step)).extracting(Outcome::kind).containsExactly(Outcome.Kind.REFUSED);
+        assertThat(rig.buckets("v1")).isEqualTo(BucketSet.ALL);
+    }
+
+    @Test
+    void neitherAPlansStepsNorOtherSubjectsOvertakeACommand() {
+        rig.done(Command.RampStart.of("v2", List.of(5.0, 50.0), 600, true));
+        Request step = sentNow("ana");
+        rig.runUntil(() -> rig.ramp().percent() == 5);
+        rig.done(new Command.CreateToken("bo", Tokens.hash("second"), Grant.Role.READ, null));
+
+        assertThat(rig.send(step)).extracting(Outcome::kind).containsExactly(Outcome.Kind.DONE);
+    }
+
+    @Test
+    void aCommandDoesNotLandAfterItsTokenIsRevokedWhateverItClaimsToHaveSeen() {
+        rig.done(new Command.CreateToken("bo", Tokens.hash("second"), Grant.Role.OPERATE, null));
+        rig.done(new Command.RevokeToken("bo"));
+
+        assertThat(rig.send(sentNow("bo")).get(0).message()).contains("revoked");
+        assertThat(rig.buckets("v1")).isEqualTo(BucketSet.ALL);
+    }
+}

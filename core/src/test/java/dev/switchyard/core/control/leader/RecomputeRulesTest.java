@@ -1,0 +1,127 @@
+package dev.switchyard.core.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.control.leader.Status.Phase;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.worker.WorkerReport;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Patches, recomputes and waivers that meet each other. */
+class RecomputeRulesTest {
+    private static final Command PLAN = Command.RampStart.of("v2", List.of(50.0, 100.0), 20, false);
+
+    private final Rig rig = new Rig().deployed("v2");
+
+    private static Command patch(String scale, boolean recompute) {
+        return new Command.Patch("v1", null, Map.of("scale", scale), null, recompute);
+    }
+
+    private Recomputes known() {
+        return new Recomputes(rig.state.timeline(), rig.charter.settings());
+    }
+
+    private void failTrialsOn(String nodes) {
+        rig.worker = (node, ok) -> ok.lane().version().endsWith("trial") && node.matches(nodes)
+                ? new WorkerReport(ok.lane(), ok.build(), false, "it does not load", 0, List.of(), 0)
+                : ok;
+    }
+
+    @Test
+    void aRefusedPatchLeavesTheEarlierRecomputeUnderWay() {
+        rig.frozenAtS.put(Lane.owner("v1"), rig.state.timeS() - 20);
+        rig.done(patch("1", true));
+        LedgerOrder first = known().hold("v1");
+
+        failTrialsOn(".*");
+        rig.refused(patch("1,0", true));
+        rig.refused(patch("1,00", true));
+
+        assertThat(known().hold("v1"))
+                .usingRecursiveComparison()
+                .ignoringFields("atS")
+                .isEqualTo(first);
+    }
+
+    @Test
+    void aRefusedPatchDoesNotBeginAFinishedRecomputeAgain() {
+        rig.done(patch("1", true));
+        failTrialsOn(".*");
+        rig.refused(patch("1,0", true));
+
+        assertThat(known().hold("v1")).isNull();
+    }
+
+    @Test
+    void aRepairThatTheLogCutShortDoesNotPassForARecompute() {
+        rig.done(new Command.SetRetention(5L, Map.of()));
+        rig.done(PLAN);
+        rig.runUntil(() -> rig.ramp().phase() == Phase.COMPLETE);
+        rig.run(25);
+        GuardTerms guard = known().guards().get(0);
+        Map<String, Long> sealedS = Map.of("v1", rig.state.timeS(), "v2", rig.state.timeS());
+        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS));
+        rig.run(2);
+
+        assertThat(rig.refused(new Command.Rollback(true))).contains("the log is kept only from");
+    }
+
+    @Test
+    void aReplacementThatIsStuckGivesWayToAFixOrAWaiver() {
+        for (Command next : List.of(patch("2", true), new Command.Waive("v1"))) {
+            Rig own = new Rig();
+            own.replacementsEnd = false;
+            own.done(patch("1", true));
+            long epoch = own.status().epoch();
+
+            own.done(next);
+
+            assertThat(own.status().epoch()).isGreaterThan(epoch);
+        }
+    }
+
+    @Test
+    void aWaiverInShadowHoldsForTheWholePlan() {
+        rig.done(PLAN);
+        rig.done(new Command.Waive("v2"));
+        rig.differingShare = 0.5;
+        rig.runUntil(() -> rig.state.config().livePlan() == null);
+
+        assertThat(rig.ramp().phase()).isEqualTo(Phase.COMPLETE);
+        assertThat(known().guards()).isEmpty();
+    }
+
+    @Test
+    void oneSickNodeKeepsNoPatchOutButMostDo() {
+        failTrialsOn("n1");
+        rig.done(patch("2", false));
+        failTrialsOn("n1|n2");
+        assertThat(rig.refused(patch("3", false))).contains("it does not load");
+    }
+
+    @Test
+    void aPatchIsAnsweredOnlyOnceItsFenceIsCommittedWhoeverLeads() {
+        rig.down.add("n2");
+        rig.worker = (node, ok) ->
+                new WorkerReport(ok.lane(), ok.build(), !ok.lane().version().equals("v1"), null, 0, List.of(), 0);
+        List<Outcome> replies = rig.send(patch("2", false));
+        rig.run(15);
+        assertThat(replies).isEmpty();
+        assertThat(rig.status().epoch()).as("the old build still computes").isEqualTo(1);
+
+        rig.failOver();
+        Outcome outcome = rig.done(patch("2", false));
+
+        assertThat(rig.state.timeline().routing().newest().order())
+                .extracting(order -> order.kind().name(), LedgerOrder::build)
+                .containsExactly("FENCE", outcome.reply().path("build").asText());
+    }
+}

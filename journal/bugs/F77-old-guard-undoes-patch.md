@@ -1,0 +1,16 @@
+# An earlier ramp's guard took back a later patch
+
+**Found by** the tester of earlier leads, a model.
+
+**How it showed.** A version was rolled back, patched and ramped again. One late event for the first ramp gave it the base's code, and the new plan
+completed on that.
+
+**Cause.** Every repair gave the candidate the base's build.
+
+**Fix.** Once the candidate is patched or ramped again, an old guard replaces only its own windows' rows, and leaves the build alone. Those windows
+name the base's build. Stopping the new plan was rejected: after it has ended, billing would still change in silence. The simulator's checker had
+taken a version's rows to be always its own build's. For these windows it now checks only that they seal with the base's rows.
+
+**Cost.** While such a window gets events, it is repaired again and again, and each time the version's sealing waits a few seconds.
+
+**Test.** `GuardingTest.anOldGuardRepairsItsWindowsButTakesBackNoLaterPatchOrRamp`.

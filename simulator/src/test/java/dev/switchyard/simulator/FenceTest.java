@@ -1,0 +1,93 @@
+package dev.switchyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.ledger.LedgerEntry;
+import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.node.MemorySealedStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The ledger's side of a patch, and of a recompute that does not end. It restarts at every entry. */
+class FenceTest {
+    private static final Settings SETTINGS = Settings.of(List.of(2L), 1, 1, 1, 1);
+    private static final Window WINDOW = new Window(2, 1_800_000_000);
+    private static final Map<String, BucketSet> V1 = Map.of("v1", BucketSet.ALL);
+
+    private final MemorySealedStore sealed = new MemorySealedStore();
+    private LedgerState ledger = replica();
+    private Timeline timeline = Timeline.EMPTY.withEpoch(V1, Map.of(), SETTINGS).withTick(WINDOW.startS() - 1);
+
+    @Test
+    void afterTheFenceOnlyTheNewBuildCommits() {
+        give(LedgerOrder.fence("v1", timeline.timeS(), "v1-b1"));
+        tickThrough(3);
+
+        commitAll("v1-b0");
+        assertThat(ledger.reads().isFinal(WINDOW)).isFalse();
+        commitAll("v1-b1");
+        assertThat(ledger.reads().isSealed(WINDOW)).isTrue();
+    }
+
+    @Test
+    void aReplacementWhoseReplayIsStuckCanBeAbandoned() {
+        LedgerOrder hold = LedgerOrder.hold("v1", timeline.timeS(), "v1-b1", null, 0L, null);
+        give(hold);
+        give(hold.replacement(timeline.timeS(), Map.of()));
+        tickThrough(3);
+        commitAll("v1-b1");
+        assertThat(ledger.reads().isFinal(WINDOW)).isFalse();
+
+        timeline = timeline.withEpoch(
+                V1, Map.of(), null, LedgerOrder.of(LedgerOrder.Kind.RELEASE, "v1", timeline.timeS()), SETTINGS);
+        apply(List.of());
+        assertThat(ledger.reads().isSealed(WINDOW)).isTrue();
+    }
+
+    private void give(LedgerOrder order) {
+        timeline = timeline.withEpoch(V1, Map.of(), null, order, SETTINGS);
+        apply(List.of());
+    }
+
+    private void tickThrough(int second) {
+        while (timeline.timeS() < WINDOW.startS() + second) {
+            timeline = timeline.withTick(timeline.timeS() + 1);
+            apply(List.of());
+        }
+    }
+
+    private void commitAll(String build) {
+        Lane owner = Lane.owner("v1");
+        long fromS = ledger.reads().cursors(0).busy().stream()
+                .filter(cursor -> cursor.lane().equals(owner))
+                .findAny()
+                .orElseThrow()
+                .tickS();
+        apply(List.of(new Commit(owner, 0, fromS, timeline.timeS(), build, 1, 0, true, List.of()).asChecked()));
+    }
+
+    private void apply(List<Commit> commits) {
+        List<Bytes> frames = new ArrayList<>();
+        ledger.write(frames::add);
+        ledger = replica();
+        ledger.read(frames.iterator()::next);
+        ledger.apply(new LedgerEntry(0, timeline.after(0, 0), commits, List.of(), List.of(), List.of(), null).encode());
+    }
+
+    private LedgerState replica() {
+        return new LedgerState(SETTINGS, GroupId.LEDGER, false, sealed, alarm -> {
+            throw new AssertionError(alarm);
+        });
+    }
+}
