@@ -200,8 +200,8 @@ MISTAKES = {
         ("WindowBook", "} else if (closed) {", "} else if (closed && shownAtS < 0) {"),
     ],
     "windows seal while they are recomputed": [
-        ("Progress", "return held == null ? sealedS(owner) >= sealsAtS : Sealing.covers(held, window, routing, settings);",
-         "return held != null || sealedS(owner) >= sealsAtS;"),
+        ("Sealing", "return held == null ? sealedS.applyAsLong(owner) >= sealsAtS : covers(held, window, routing, settings);",
+         "return held != null || sealedS.applyAsLong(owner) >= sealsAtS;"),
     ],
     "a recompute drops what the owner has added since": [
         ("Replacements", "rows.takeAll(later);", "later.discard();"),

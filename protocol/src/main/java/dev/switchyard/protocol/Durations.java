@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 /** Spans of time as people write them: {@code 500ms}, {@code 2s}, {@code 1h30m}, {@code 30d}. */
 public final class Durations {
     private static final Pattern PART = Pattern.compile("(\\d{1,9})(ms|s|m|h|d)");
+    private static final Pattern MONTHS = Pattern.compile("M(?![sS])");
     private static final Map<String, Long> UNIT_MS =
             Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
@@ -19,6 +20,10 @@ public final class Durations {
         String spelled = text.strip().toLowerCase(Locale.ROOT);
         if (!spelled.matches("0|(" + PART + "){1,5}")) {
             throw new IllegalArgumentException("'" + text + "' is not a duration such as 500ms, 2s, 15m, 1h or 30d");
+        }
+        if (MONTHS.matcher(text).find()) {
+            throw new IllegalArgumentException(
+                    "'" + text + "' could mean months or minutes; write days, as in 180d, or minutes, as in 6m");
         }
         Duration total = Duration.ZERO;
         for (Matcher part = PART.matcher(spelled); part.find(); ) {

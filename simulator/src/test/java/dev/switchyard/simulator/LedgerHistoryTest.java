@@ -13,6 +13,7 @@ import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.spill.RowFiles;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
@@ -60,6 +61,30 @@ class LedgerHistoryTest {
         }
         assertThat(everyWindow(restarted.reads())).isNotEmpty().isEqualTo(everyWindow(ledger.reads()));
         assertThat(replicated(restarted)).isEqualTo(replicated(ledger));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aLedgerThatAwaitsItsRestoreThroughoutSealsTheSameWindows(long seed) {
+        List<Bytes> log = logOf(seed);
+        MemorySealedStore hidden = new MemorySealedStore();
+        LedgerState awaiting = new LedgerState(settings, GroupId.LEDGER, true, hidden, alarm -> {
+            throw new AssertionError(alarm);
+        });
+        for (Bytes entry : log) {
+            ledger.apply(withoutExpiry(entry));
+            awaiting.apply(withoutExpiry(entry));
+        }
+        assertThat(storedHeaders(hidden))
+                .isNotEmpty()
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("position")
+                .isEqualTo(storedHeaders(sealed));
+    }
+
+    private static List<WindowHeader> storedHeaders(MemorySealedStore store) {
+        return store.headersAfter(0, Integer.MAX_VALUE).stream()
+                .map(header -> WindowHeader.read(new Decoder(header)))
+                .toList();
     }
 
     /** A snapshot's first frame. */

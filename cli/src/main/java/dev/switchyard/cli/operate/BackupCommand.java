@@ -64,12 +64,22 @@ public final class BackupCommand extends ClusterCommand {
                 takenAt,
                 written.windows(),
                 fetched,
-                start.history().unsealed(),
+                start.unsealed(),
                 written.offset());
         return out.result(
                 result,
-                "Saved %d sealed windows (%d new) as of %s to %s.%n%d windows with events are not sealed yet, and so are not in it."
-                        .formatted(result.windows(), fetched, takenAt, file, result.unsealed()));
+                "Saved %d sealed windows (%d new) as of %s to %s.%n%s"
+                        .formatted(result.windows(), fetched, takenAt, file, lacking(start)));
+    }
+
+    private static String lacking(Start start) {
+        if (start.unsealed() == 0) {
+            return "0 windows with events are not sealed yet: it holds every event that was accepted before it began.";
+        }
+        return start.history().unsealed() > 0
+                ? start.unsealed() + " windows with events are not sealed yet, and so are not in it."
+                : "At least 1 window is not sealed yet, or awaits a backfill: some logs have events that are not in it,"
+                        + " or did not answer. If this lasts, see in `switchyard status` whether a job is stuck.";
     }
 
     private void copyEarlier(Start now, OutputStream draft) throws IOException {

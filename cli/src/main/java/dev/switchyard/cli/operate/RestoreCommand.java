@@ -1,11 +1,14 @@
 package dev.switchyard.cli.operate;
 
+import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.Command.SetRetention;
+import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
@@ -41,7 +44,8 @@ public final class RestoreCommand extends ClusterCommand {
 
     @Option(
             names = "--nothing-lost",
-            description = "The old cluster accepted no event that the backup lacks, so no window is incomplete.")
+            description =
+                    "The old cluster accepted no event after the backup began, so no window is incomplete. It is refused unless the file shows that it holds all earlier ones.")
     private boolean nothingLost;
 
     private boolean clocksJumped;
@@ -67,12 +71,13 @@ public final class RestoreCommand extends ClusterCommand {
             return out.result(result(backup, null, List.of()), file + " is whole: " + content + ".");
         }
         clocksJumped = backup.takenAt().isAfter(cluster.api().status().logTime().plus(JUMP));
-        long completeFromS = upload(backup).completeFromS();
+        RestoreProgress done = upload(backup);
+        long completeFromS = done.completeFromS();
         if (completeFromS == Long.MIN_VALUE) {
             return out.result(result(backup, null, List.of()), "Restored " + content + ".");
         }
         Instant completeFrom = Instant.ofEpochSecond(completeFromS);
-        List<String> leftOut = leftOut(windows, backup.start().settings(), completeFromS);
+        List<String> leftOut = leftOut(windows, backup.start().settings(), done.foundedS());
         return out.result(
                 result(backup, completeFrom, leftOut),
                 "Restored " + content + (leftOut.isEmpty() ? "" : ", but for " + leftOut.size())
@@ -81,8 +86,7 @@ public final class RestoreCommand extends ClusterCommand {
     }
 
     /** The windows that a jump had sealed, and for which this cluster still takes events. */
-    private List<String> leftOut(List<Window> windows, Settings settings, long completeFromS) {
-        long foundedS = completeFromS - settings.maxFutureS() - 1;
+    private List<String> leftOut(List<Window> windows, Settings settings, long foundedS) {
         List<Window> early = windows.stream()
                 .filter(window -> settings.sealsAtS(window) > foundedS)
                 .toList();
@@ -105,9 +109,10 @@ public final class RestoreCommand extends ClusterCommand {
                 backup.start().clusterId(), backup.takenAt(), backup.windows(), backup.sha256(), completeFrom, leftOut);
     }
 
-    /** The last byte ends the restore and lets windows expire, so retention is set before it. */
+    /** The last byte ends the restore and starts the windows' retention, which is therefore set before it. */
     private RestoreProgress upload(BackupFile backup) throws IOException {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
+        boolean begun = false;
         try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
             long lastByte = backup.bytes() - 1;
             RestoreProgress progress = offer(api, backup, 0, new byte[0]);
@@ -119,9 +124,14 @@ public final class RestoreCommand extends ClusterCommand {
                 byte[] slice = new byte[(int) Math.max(1, Math.min(RestoreSlice.MAX_BYTES, lastByte - offset))];
                 in.seek(offset);
                 in.readFully(slice);
+                begun = true;
                 progress = offer(api, backup, offset, slice);
             }
             return progress;
+        } catch (ApiException e) {
+            throw begun && e.isTransient()
+                    ? Failure.unknown("the restore is part done; run it again with the same file: " + e.getMessage())
+                    : e;
         }
     }
 
@@ -131,12 +141,16 @@ public final class RestoreCommand extends ClusterCommand {
         return api.postRepeatable(path, slice, RestoreProgress.class);
     }
 
-    /** A new cluster's default retention would at once delete windows that the old one was told to keep. */
+    /** A new cluster's default retention would delete windows that the old one was told to keep. */
     private void keepAsLongAs(BackupRecord.Start old) {
         Operator operator = connect();
         Map<Long, Long> longerS = new TreeMap<>();
         operator.status().retention().windowsS().forEach((sizeS, keptS) -> {
             Long oldS = old.retention().windowsS().get(sizeS);
+            if (oldS != null) {
+                out.note("Restored " + Durations.format(sizeS) + " windows expire "
+                        + Durations.format(Math.max(oldS, keptS)) + " from now; `switchyard retention` changes that.");
+            }
             if (oldS == null || oldS > keptS) {
                 longerS.put(sizeS, oldS == null ? 0 : oldS);
             }

@@ -37,7 +37,7 @@ public final class RetentionCommand extends ClusterCommand {
     @Override
     public Integer call() {
         Map<Long, Long> windowsS = new TreeMap<>();
-        windows.forEach((size, time) -> windowsS.put(size.toSeconds(), keptS(time)));
+        windows.forEach((size, time) -> windowsS.put(size.toSeconds(), keptS(size, time)));
         Operator operator = connect();
         Status status = operator.status();
         Retention retention = status.retention();
@@ -61,9 +61,15 @@ public final class RetentionCommand extends ClusterCommand {
     }
 
     /** Control takes 0 to mean for ever, which is the opposite of what a person who types it means. */
-    private static long keptS(String time) {
+    private static long keptS(Duration size, String time) {
         if (time.equalsIgnoreCase(FOR_EVER)) {
             return 0;
+        }
+        // Windows this large are kept for months far more often than for minutes, and a wrong guess deletes them.
+        if (size.toMinutes() > 0 && time.strip().matches("[1-9]\\d{0,8}[mM]")) {
+            long count = Long.parseLong(time.strip().replaceAll("\\D", ""));
+            throw Failure.wrongCall(
+                    "'%s' could mean months or minutes; write %dd or %ds".formatted(time, 31 * count, 60 * count));
         }
         try {
             long seconds = Durations.parseSeconds(time);

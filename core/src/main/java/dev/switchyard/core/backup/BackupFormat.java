@@ -25,8 +25,9 @@ public final class BackupFormat {
     /** One call for the next frames gets about this much. */
     public static final int PAGE_BYTES = 2 << 20;
 
-    private static final int FORMAT = 2;
-    private static final int BEFORE_ADJUSTMENTS = 1;
+    /** The second added adjustments, and the third an era's holds and the count of logs that are ahead. */
+    private static final int FORMAT = 3;
+
     private static final byte[] MAGIC = "switchyard backup\n".getBytes(UTF_8);
     static final int PREAMBLE_BYTES = MAGIC.length + 1;
     static final int FRAME_HEAD_BYTES = 2 * Long.BYTES;
@@ -49,7 +50,7 @@ public final class BackupFormat {
         }
         Decoder in = new Decoder(bytes);
         in.skip(MAGIC.length);
-        in.expectFormat(bytes.array()[in.position()] == BEFORE_ADJUSTMENTS ? BEFORE_ADJUSTMENTS : FORMAT, "the backup");
+        in.expectFormat(Math.max(1, Math.min(FORMAT, bytes.array()[in.position()])), "the backup");
     }
 
     public static void writeFrame(BackupRecord record, Encoder out) {

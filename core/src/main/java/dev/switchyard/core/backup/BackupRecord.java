@@ -15,22 +15,38 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a backup is made of: one {@link Start}, the sealed windows that have rows and the adjustments, each in order of
  * position, and one {@link End}.
  */
 public sealed interface BackupRecord {
-    /** @param adjustedThrough the position of the newest adjustment; 0 if there is none */
-    record Start(String clusterId, Settings settings, Retention retention, History history, long adjustedThrough)
+    /**
+     * @param adjustedThrough the position of the newest adjustment; 0 if there is none
+     * @param logsAhead how many logs could not vouch that the ledger had all their events and backfills; null if the
+     *     release that took the backup did not ask them
+     */
+    record Start(
+            String clusterId,
+            Settings settings,
+            Retention retention,
+            History history,
+            long adjustedThrough,
+            @Nullable Integer logsAhead)
             implements BackupRecord {
         public Start {
             Stream.of(clusterId, settings, retention, history).forEach(Objects::requireNonNull);
         }
 
-        /** Of a history without adjustments. */
+        /** Of a history without adjustments, which no log is ahead of. */
         public Start(String clusterId, Settings settings, Retention retention, History history) {
-            this(clusterId, settings, retention, history, 0);
+            this(clusterId, settings, retention, history, 0, 0);
+        }
+
+        /** How many windows with events the backup lacks, at least. None means that it holds every event. */
+        public int unsealed() {
+            return Math.max(history.unsealed(), logsAhead != null && logsAhead > 0 ? 1 : 0);
         }
     }
 

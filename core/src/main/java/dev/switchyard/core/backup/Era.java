@@ -1,5 +1,8 @@
 package dev.switchyard.core.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -13,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * sealed empty window from one that was never sealed, and who owned either.
  *
  * @param timeS the ledger's log time
- * @param committedS by version, the tick through which it had committed in every partition
+ * @param committedS by version, the tick through which it let its windows seal
+ * @param holds as in {@link Sealing}
  * @param completeFromS windows that start earlier may lack events that were lost with the cluster before this one
  * @param clusterId of an earlier cluster, unless an old release restored it; null for a backup's own
  */
@@ -21,6 +25,7 @@ public record Era(
         long timeS,
         Routing routing,
         Map<String, Long> committedS,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Map<String, Long>> holds,
         long completeFromS,
         @Nullable String clusterId) {
     public Era {
@@ -33,23 +38,27 @@ public record Era(
     }
 
     public Era(long timeS, Routing routing, Map<String, Long> committedS, long completeFromS) {
-        this(timeS, routing, committedS, completeFromS, null);
+        this(timeS, routing, committedS, Map.of(), completeFromS, null);
     }
 
     public Era of(String cluster) {
-        return new Era(timeS, routing, committedS, completeFromS, cluster);
+        return new Era(timeS, routing, committedS, holds, completeFromS, cluster);
     }
 
     /** Without whatever it had sealed after that time. */
     public Era until(long latestS) {
-        return new Era(Math.min(timeS, latestS), routing, committedS, completeFromS, clusterId);
+        return new Era(Math.min(timeS, latestS), routing, committedS, holds, completeFromS, clusterId);
     }
 
     public boolean hadSealed(Window window, Settings settings) {
-        long sealsAtS = settings.sealsAtS(window);
-        return sealsAtS <= timeS
-                && routing.at(window.startS()).owners().keySet().stream()
-                        .allMatch(owner -> Objects.requireNonNull(committedS.get(owner)) >= sealsAtS);
+        return settings.sealsAtS(window) <= timeS
+                && Sealing.isSealed(
+                        window, owner -> Objects.requireNonNull(committedS.get(owner)), holds, routing, settings);
+    }
+
+    /** Every window that was due by this tick had sealed. */
+    public long sealedThroughS() {
+        return Sealing.throughS(committedS, holds);
     }
 
     /** The oldest era that sealed the window, which is the one that speaks for it. */

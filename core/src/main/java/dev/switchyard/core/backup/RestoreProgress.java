@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offset where the next slice must begin
  * @param completeFromS once done: windows that start earlier are either from the backup or incomplete
+ * @param foundedS the cluster's first tick; windows that were due to seal later are not restored
  * @param refusal why the slice was refused, if it was
  */
 public record RestoreProgress(
@@ -14,4 +15,5 @@ public record RestoreProgress(
         long offset,
         long windows,
         long completeFromS,
+        long foundedS,
         @Nullable String refusal) {}

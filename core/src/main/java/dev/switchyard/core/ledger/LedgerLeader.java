@@ -43,6 +43,7 @@ public final class LedgerLeader {
     private List<Window> expire = List.of();
     private List<Cursors.Cursor> root = List.of();
     private long nextId;
+    private long heardS;
     private long sentS;
     private long sentEpoch;
     private boolean resigned;
@@ -72,10 +73,14 @@ public final class LedgerLeader {
         root = everywhere;
     }
 
-    /** The next entry drops what is past retention. A shard drops what the root has dropped instead. */
+    /**
+     * The next entry drops what is past retention. A shard drops what the root has dropped instead.
+     *
+     * @param retention from a view of control that is no older than the last timeline given to {@link #poll}
+     */
     public void retain(Retention retention) {
         if (!state.isShard()) {
-            expire(state.reads().expiring(retention));
+            expire(state.reads().expiring(retention, heardS));
         }
     }
 
@@ -86,6 +91,7 @@ public final class LedgerLeader {
 
     /** Appends what is due. Call it after anything that changes the timeline or the log, and about once a second. */
     public void poll(Timeline timeline, long nowMs) {
+        heardS = timeline.timeS();
         List.copyOf(inFlight.keySet()).stream()
                 .filter(id -> nowMs - Objects.requireNonNull(inFlight.get(id)).sinceMs > GIVE_UP_AFTER_MS)
                 .forEach(this::doubt);

@@ -188,11 +188,20 @@ public final class LedgerReads {
         return !progress.routing().newest().buckets(lane).isEmpty();
     }
 
-    /** For each size that has a limit, the first window to keep, if an older one is still stored. */
-    public List<Window> expiring(Retention retention) {
+    /**
+     * For each size that has a limit, the first window to keep, if an older one is still stored.
+     *
+     * @param inForceAtS a log time at which this was the retention; it may have been raised since
+     */
+    public List<Window> expiring(Retention retention, long inForceAtS) {
+        if (restoration.isAwaited()) {
+            return List.of(); // It might be applied just after the restore's end.
+        }
+        long nowS = Math.min(inForceAtS, progress.timeS());
         long sealDelayS = Math.max(settings.latenessS(), settings.graceS());
         return retention.windowsS().entrySet().stream()
-                .map(keep -> Window.containing(keep.getKey(), progress.allSealedS() - sealDelayS - keep.getValue()))
+                .map(keep -> Window.containing(
+                        keep.getKey(), archive.sealingTimes.sealedByS(nowS - keep.getValue()) - sealDelayS))
                 .filter(first -> first.startS() > 0
                         && !archive.isExpired(new Window(first.sizeS(), first.startS() - first.sizeS())))
                 .toList();

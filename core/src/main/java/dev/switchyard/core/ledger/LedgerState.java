@@ -30,10 +30,13 @@ import org.jspecify.annotations.Nullable;
  * and so decides what readers see of each window without holding a row.
  */
 public final class LedgerState {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 3;
 
     /** The root of a sharded ledger also stores what its shards have reported. */
-    private static final int ROOT_FORMAT = 2;
+    private static final int ROOT_FORMAT = 4;
+
+    /** The formats of releases up to 0.3 are lower by this much. They lack the times of sealing. */
+    private static final int OLD_FORMATS = 2;
 
     /** Rows for one window, checked but not yet added. */
     private record Checked(Window window, Share rows) {}
@@ -112,6 +115,7 @@ public final class LedgerState {
         if (entry.movesCursors()) {
             guarding.settle();
             book.settle();
+            archive.sealingTimes.note(progress.sealedThroughS(), timeS());
             shadows.settle(timeS(), progress.routing(), progress::isFinal, progress::lowestS);
         }
         entry.expire().forEach(book::expireBefore);
@@ -329,13 +333,16 @@ public final class LedgerState {
             rootDesk.write(out);
         }
         guarding.write(out);
+        archive.sealingTimes.write(out);
         frames.accept(out.bytes());
         book.write(frames);
     }
 
     /** Only on a new state. */
     public void read(Supplier<Bytes> frames) {
-        Decoder in = new Decoder(space.read(frames)).expectFormat(format(), "a ledger snapshot");
+        Bytes first = space.read(frames);
+        boolean old = new Decoder(first).getByte() == format() - OLD_FORMATS;
+        Decoder in = new Decoder(first).expectFormat(old ? format() - OLD_FORMATS : format(), "a ledger snapshot");
         ignoredCommits = in.getVarint();
         refusedCommits = in.getVarint();
         progress.read(in, space);
@@ -346,6 +353,11 @@ public final class LedgerState {
         }
         if (!space.hasRowsInline()) { // Releases up to 0.2 had neither.
             guarding.read(in);
+        }
+        if (old) {
+            archive.sealingTimes.note(progress.sealedThroughS(), timeS());
+        } else {
+            archive.sealingTimes.read(in);
         }
         book.read(frames).forEach((version, tickS) -> {
             alarm.accept("found a malformed amendment of " + version + " at " + Instant.ofEpochSecond(tickS)

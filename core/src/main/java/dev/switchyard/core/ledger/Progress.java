@@ -175,12 +175,8 @@ final class Progress {
 
     /** Once true it stays so. */
     boolean isSealed(Window window) {
-        long sealsAtS = settings.sealsAtS(window);
-        return committedS(window) >= sealsAtS
-                && routing.at(window.startS()).owners().keySet().stream().allMatch(owner -> {
-                    Map<String, Long> held = holds.get(owner);
-                    return held == null ? sealedS(owner) >= sealsAtS : Sealing.covers(held, window, routing, settings);
-                });
+        return committedS(window) >= settings.sealsAtS(window)
+                && Sealing.isSealed(window, this::sealedS, holds, routing, settings);
     }
 
     /** By version, the tick through which it lets its windows seal. */
@@ -205,7 +201,12 @@ final class Progress {
                 .orElse(0);
     }
 
-    /** Every window that seals by this tick has done so. */
+    /** Every window that is due by this tick has sealed. */
+    long sealedThroughS() {
+        return Sealing.throughS(sealedS(), holds);
+    }
+
+    /** The tick through which every version lets its windows seal. A hold may still keep a shared one from it. */
     long allSealedS() {
         return sealedS().values().stream().mapToLong(Long::longValue).min().orElse(0);
     }
@@ -233,7 +234,7 @@ final class Progress {
     }
 
     Era era(long completeFromS) {
-        return new Era(timeS, routing, sealedS(), completeFromS);
+        return new Era(timeS, routing, sealedS(), new TreeMap<>(holds), completeFromS, null);
     }
 
     void write(Encoder out) {

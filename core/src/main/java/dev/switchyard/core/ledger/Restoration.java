@@ -88,7 +88,15 @@ final class Restoration {
         if (!isAwaited() && window.startS() < (era == null ? completeFromS() : era.completeFromS())) {
             return Origin.INCOMPLETE;
         }
-        return era == null ? Origin.OWN : Origin.RESTORED;
+        return era == null && !mayHaveInheritedAdjustments(window) ? Origin.OWN : Origin.RESTORED;
+    }
+
+    /** A window can be backfilled before it seals, and the events behind those adjustments stayed in the old cluster. */
+    private boolean mayHaveInheritedAdjustments(Window window) {
+        Start start = parser.start();
+        return start != null
+                && start.adjustedThrough() > 0
+                && window.startS() <= start.history().newest().timeS();
     }
 
     /** The old cluster's feed went on after the backup, and a reader that followed it must miss nothing of this one. */
@@ -108,7 +116,7 @@ final class Restoration {
         }
         if (slice.backup().equals(backup) && slice.offset() == parser.offset() && !parser.hasEnded()) {
             try {
-                parser.feed(slice.bytes(), record -> store(record, slice.clocksJumped(), archive));
+                parser.feed(slice.bytes(), record -> store(record, slice, archive));
             } catch (MalformedException e) {
                 refusal = e.getMessage();
             }
@@ -130,9 +138,12 @@ final class Restoration {
     }
 
     /** Of a backup from after a jump of the clocks, only what real time had sealed by this cluster's founding is taken. */
-    private void store(BackupRecord record, boolean clocksJumped, SealedHistory archive) {
+    private void store(BackupRecord record, RestoreSlice slice, SealedHistory archive) {
         if (record instanceof Start start) {
-            check(start, clocksJumped);
+            check(start, slice.clocksJumped());
+            if (nothingLost && slice.needsProof()) {
+                requireProof(start);
+            }
         } else if (record instanceof Sealed sealed
                 && settings.sealsAtS(sealed.header().window()) <= progress.firstTickS()) {
             SortedMap<Integer, Bytes> own = sealed.byBucket();
@@ -145,6 +156,8 @@ final class Restoration {
             end.keptFromS()
                     .forEach((sizeS, startS) ->
                             archive.dropBefore(new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS)))));
+            // However old the file is, its windows get a whole retention here.
+            archive.sealingTimes.restart(progress.timeS());
         }
     }
 
@@ -177,6 +190,19 @@ final class Restoration {
         }
     }
 
+    private static void requireProof(Start start) {
+        Integer logsAhead = start.logsAhead();
+        if (logsAhead == null) {
+            throw new MalformedException("--nothing-lost needs proof that the backup holds every accepted event,"
+                    + " and the release that took this one recorded none; upgrade the old cluster and back it up again,"
+                    + " or restore without --nothing-lost");
+        }
+        if (logsAhead > 0) {
+            throw new MalformedException("--nothing-lost cannot be true: when the backup was taken, " + logsAhead
+                    + " logs had events or backfills that were not in it yet, or did not answer");
+        }
+    }
+
     private static String windowOptions(Settings of) {
         return "--windows %s --lateness %s --max-future %s --grace %s"
                 .formatted(
@@ -187,7 +213,8 @@ final class Restoration {
     }
 
     RestoreProgress report() {
-        return new RestoreProgress(parser.hasEnded(), parser.offset(), parser.windows(), completeFromS(), refusal);
+        return new RestoreProgress(
+                parser.hasEnded(), parser.offset(), parser.windows(), completeFromS(), progress.firstTickS(), refusal);
     }
 
     void write(Encoder out) {

@@ -28,6 +28,9 @@ final class SealedHistory {
     private static final int PAGE_WINDOWS = 256;
 
     final AdjustmentBook adjustments;
+    /** Only for the ledger's thread. */
+    final SealingTimes sealingTimes = new SealingTimes();
+
     private final SealedStore store;
 
     /** By size, the start of the first window that is kept. */

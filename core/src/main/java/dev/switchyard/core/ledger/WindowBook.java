@@ -163,10 +163,16 @@ final class WindowBook {
             }
             if (seals) {
                 Runnable release = each.freeze();
-                archive.seal(finalHeader(each), each.rows(), release);
+                archive.seal(sealedHeader(each), each.rows(), release);
                 windows.remove();
             }
         }
+    }
+
+    /** What is stored must not depend on what readers may see: an awaited restore hides windows that seal all the same. */
+    private WindowHeader sealedHeader(LiveWindow held) {
+        long epoch = progress.routing().at(held.window.startS()).number();
+        return held.header(true, settings.sealsAtS(held.window), epoch);
     }
 
     private void noteTraffic(LiveWindow window) {

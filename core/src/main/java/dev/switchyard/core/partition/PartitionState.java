@@ -8,6 +8,7 @@ import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,6 +46,7 @@ public final class PartitionState {
     private long checkpointedBytes;
     private long trimS;
     private long lastEventsIndex;
+    private long dueS;
     /** Where the last generation of identities was closed. */
     private long closedIndex;
 
@@ -82,6 +84,7 @@ public final class PartitionState {
             identities.closeGeneration(from.index(), 0, from.timeS());
         }
         closedIndex = from.index();
+        dueS = from.withoutParked().usableFromS(settings);
         reader = new LogReader(settings, from, room.keptBytes());
         forget();
     }
@@ -105,6 +108,9 @@ public final class PartitionState {
             rehearsable = batch.events().events().length() >= LEAST_REHEARSED_BYTES;
             remember(index, batch, hint, Math.min(batch.backfill().earliestS(), beforeS - settings.latenessS()));
             note(index, batch.backfill());
+            if (!batch.events().events().isEmpty() || !batch.parked().isEmpty()) {
+                dueS = Math.max(dueS, settings.sealsAtS(Window.containing(settings.smallestS(), batch.latestS() - 1)));
+            }
             // Served seconds never outrun log time, so this is also strictly past both horizons in log time.
             long aheadS = Math.max(0, batch.latestS() - beforeS);
             keepThrough = Math.max(keepThrough, served + aheadS + settings.latenessS() + 1);
@@ -205,6 +211,11 @@ public final class PartitionState {
         Bookmark taken = bookmark;
         bookmark = null;
         return taken;
+    }
+
+    /** Once the owners have committed through this log time, the ledger has every event so far, backfills aside. */
+    public long dueS() {
+        return dueS;
     }
 
     /** By serial, the indexes of the entries with backfilled events that the ledger may not have yet. The log keeps them. */

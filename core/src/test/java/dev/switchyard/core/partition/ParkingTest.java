@@ -18,6 +18,7 @@ import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -83,6 +84,17 @@ class ParkingTest {
             incomplete += from.missing().bytes() > 0 ? 1 : 0;
         }
         assertThat(incomplete).isGreaterThan(10);
+    }
+
+    @Test
+    void aLogIsDueNoSoonerThanItsEarlyEventsAlsoAfterARestart() {
+        assertThat(state.dueS()).isLessThanOrEqualTo(NOW_S);
+        send("fast", 1, 10, 240);
+        IntStream.range(0, 60).forEach(second -> tick());
+
+        long closesAtS = SETTINGS.closesAtS(Window.containing(60, NOW_S + 240));
+        assertThat(state.dueS()).isGreaterThanOrEqualTo(closesAtS);
+        assertThat(stateFrom(state.takeBookmark().checkpoint()).dueS()).isEqualTo(closesAtS);
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.BackfillBacklog;
+import dev.switchyard.server.ledger.LogDues;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.Replay;
 import dev.switchyard.transport.Futures;
@@ -46,6 +47,7 @@ final class Replays {
         peerPort.register(RECOMPUTE, body -> recompute(decode(body, Replay.class), partitions));
         peerPort.register(PREPARE, body -> prepare(decode(body, Preparation.class), partitions));
         peerPort.register(BackfillBacklog.METHOD, body -> recorded(new Decoder(body).getInt(), partitions));
+        peerPort.register(LogDues.METHOD, body -> due(new Decoder(body), partitions));
     }
 
     private static <T> T decode(Bytes body, Class<T> type) {
@@ -86,6 +88,17 @@ final class Replays {
                 .orTimeout(BackfillBacklog.PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .handle((recorded, timeout) ->
                         new Encoder().putBoolean(timeout == null).bytes());
+    }
+
+    private static CompletableFuture<Bytes> due(Decoder in, Partitions partitions) {
+        int partition = in.getInt();
+        int logs = in.getInt();
+        requireLeading(partitions, partition);
+        return partitions
+                .whenRecorded(partition)
+                .thenCompose(recorded -> partitions.dueS(partition, logs))
+                .completeOnTimeout(LogDues.UNKNOWN, BackfillBacklog.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .thenApply(dueS -> new Encoder().putVarint(dueS).bytes());
     }
 
     private static void requireLeading(Partitions partitions, int partition) {

@@ -24,20 +24,19 @@ public final class BackupRoutes {
     private final ClusterLink link;
     private final RemoteBackups ledger;
     private final RemoteAdjustments adjustments;
+    private final LogDues logs;
 
     public BackupRoutes(Charter charter, ClusterLink link, RemoteLedger ledger) {
         this.charter = charter;
         this.link = link;
         this.ledger = ledger.backups();
         adjustments = ledger.adjustments();
+        logs = new LogDues(this.ledger.calls().caller(), adjustments);
     }
 
     public List<Route> routes(RowReads reads) {
         return List.of(
-                Route.get(
-                        "/v1/backup",
-                        Access.READ_ALL,
-                        request -> ledger.history().thenCombine(adjustments.cut(), this::start)),
+                Route.get("/v1/backup", Access.READ_ALL, request -> start()),
                 Route.get(
                                 "/v1/backup/windows",
                                 Access.READ_ALL,
@@ -51,14 +50,20 @@ public final class BackupRoutes {
                         .withBody(RestoreSlice.MAX_BYTES, 4L * RestoreSlice.MAX_BYTES));
     }
 
-    private Response start(Optional<History> history, RemoteAdjustments.Cut cut) {
+    /** The logs speak first, so that whatever they vouch for is in the history that is read after them. */
+    private CompletableFuture<Response> start() {
+        return logs.ask()
+                .thenCompose(duesS ->
+                        ledger.history().thenCombine(adjustments.cut(), (history, cut) -> start(history, cut, duesS)));
+    }
+
+    private Response start(Optional<History> found, RemoteAdjustments.Cut cut, List<Long> duesS) {
+        History history = found.orElseThrow(
+                () -> new Problem(409, "this cluster has no history yet: it awaits a restore, or is still starting"));
+        long sealedS = history.newest().sealedThroughS();
+        int logsAhead = (int) duesS.stream().filter(dueS -> dueS > sealedS).count();
         return Response.json(new BackupRecord.Start(
-                charter.clusterId(),
-                charter.settings(),
-                link.retention(),
-                history.orElseThrow(() ->
-                        new Problem(409, "this cluster has no history yet: it awaits a restore, or is still starting")),
-                cut.newest()));
+                charter.clusterId(), charter.settings(), link.retention(), history, cut.newest(), logsAhead));
     }
 
     private static CompletableFuture<Response> page(

@@ -11,6 +11,7 @@ import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.control.NewLogs;
+import dev.switchyard.server.ledger.LogDues;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.storage.Folders;
@@ -330,6 +331,16 @@ final class PartitionMachine implements ReplicatedMachine {
                         },
                         loop);
         return recorded;
+    }
+
+    /** As {@link PartitionState#dueS}, or unknown if the asker has missed a split, and so does not ask every log. */
+    CompletableFuture<Long> dueS(int logs) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    PartitionState state = Objects.requireNonNull(open).state;
+                    return state.routing().logs(node.settings()) > logs ? LogDues.UNKNOWN : state.dueS();
+                },
+                loop);
     }
 
     /** Fails unless the log holds every event from this time on. */

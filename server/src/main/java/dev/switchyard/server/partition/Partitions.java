@@ -240,6 +240,11 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return machine == null ? new CompletableFuture<>() : machine.whenRecorded();
     }
 
+    /** See {@link PartitionMachine#dueS}. */
+    public CompletableFuture<Long> dueS(int partition, int logs) {
+        return machine(partition).dueS(logs);
+    }
+
     private PartitionMachine machine(int partition) {
         return Objects.requireNonNull(machines.get(partition), "the log has moved");
     }

@@ -2,6 +2,7 @@ package dev.switchyard.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.End;
@@ -12,8 +13,10 @@ import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.LedgerEntry;
+import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Total;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -38,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +52,8 @@ class RestoreTest {
     private static final long HOUR_S = 1_800_000_000L;
     private static final Window MINUTE = new Window(60, HOUR_S);
     private static final Window HOUR = new Window(3600, HOUR_S);
+    private static final long DAY_S = 86_400;
+    private static final Retention ONE_DAY = new Retention(0, Map.of(60L, DAY_S));
 
     @TempDir
     Path folder;
@@ -55,6 +61,8 @@ class RestoreTest {
     private final List<RocksSealedStore> stores = new ArrayList<>();
 
     private boolean clocksJumped;
+    private @Nullable Integer logsAhead = 0;
+    private @Nullable AdjustmentBlock backfill;
 
     @AfterEach
     void closeStores() {
@@ -224,6 +232,96 @@ class RestoreTest {
         assertThat(third.read(future).totals()).isEqualTo(fresh.read(future).totals());
     }
 
+    @Test
+    void aWindowThatSealsWhileTheRestoreIsAwaitedIsHiddenAndKept() throws IOException {
+        Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+        Window early = new Window(60, HOUR_S + 7200);
+        fresh.count(early);
+        fresh.runUntil(SETTINGS.sealsAtS(early));
+        fresh.restart();
+        assertThat(fresh.read(early).header()).as("pending").isNull();
+
+        assertThat(fresh.restore(withSealedHour().backup(), true).done()).isTrue();
+        assertThat(fresh.read(early).totals())
+                .hasSize(20)
+                .extracting(Total::owner)
+                .containsOnly("v2");
+        assertThat(fresh.state.reads().changes(0, 10))
+                .allMatch(WindowHeader::sealed)
+                .extracting(WindowHeader::window)
+                .containsExactly(MINUTE, HOUR, early);
+    }
+
+    @Test
+    void nothingLostIsRefusedUnlessEveryLogHasVouchedForTheBackup() throws IOException {
+        Ledger old = withSealedHour();
+        Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+        logsAhead = 1;
+        assertThat(fresh.restore(old.backup(), true).refusal()).contains("1 logs had events");
+        logsAhead = null;
+        byte[] ofOldRelease = old.backup();
+        assertThat(fresh.restore(ofOldRelease, true).refusal()).contains("needs proof");
+
+        fresh.apply(new RestoreSlice("a", 0, true, false, false, Bytes.of(ofOldRelease)));
+        assertThat(fresh.state.reads().restoreProgress().done())
+                .as("what an old release logged does as it did")
+                .isTrue();
+    }
+
+    @Test
+    void aWindowThatSealsLateIsKeptForTheRetentionFromThen() throws IOException {
+        Ledger ledger = new Ledger(SETTINGS, false, "v1", HOUR_S);
+        ledger.count(MINUTE);
+        ledger.runUntil(HOUR_S + 10 * DAY_S);
+        ledger.restart();
+        ledger.assertExpiresOneDayFromNow(MINUTE);
+    }
+
+    @Test
+    void theWindowsOfAnOldBackupAreKeptForTheRetentionFromTheRestore() throws IOException {
+        Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 40 * DAY_S);
+        fresh.runUntil(HOUR_S + 42 * DAY_S);
+        assertThat(fresh.state.reads().expiring(ONE_DAY, fresh.state.timeS())).isEmpty();
+        fresh.restore(withSealedHour().backup(), false);
+        fresh.restart();
+        fresh.assertExpiresOneDayFromNow(MINUTE);
+    }
+
+    @Test
+    void aLeaderWithAnOldViewOfControlDeletesOnlyWhatHadExpiredInThatView() throws IOException {
+        Ledger ledger = withSealedHour();
+        Timeline oldView = ledger.timeline;
+        ledger.runUntil(HOUR_S + 10 * DAY_S);
+        ledger.retain(oldView);
+        assertThat(ledger.read(MINUTE).totals()).hasSize(20);
+        ledger.retain(ledger.timeline);
+        assertThat(ledger.read(MINUTE).expired()).isTrue();
+    }
+
+    @Test
+    void anOpenWindowThatTheOldClusterMayHaveAdjustedIsNotThisClustersOwn() throws IOException {
+        Ledger old = withSealedHour();
+        Window open = Window.containing(3600, old.state.timeS());
+        AdjustmentBlock one = AdjustmentBlock.backfilled(open, "v1", rows()).get(0);
+        backfill = new AdjustmentBlock(1, one.size(), HOUR_S, open, one.bucket(), false, "v1", one.rows(), one.members());
+        Ledger fresh = new Ledger(SETTINGS, true, "v2", old.state.timeS() + 60);
+        assertThat(fresh.restore(old.backup(), true).done()).isTrue();
+        fresh.runUntil(HOUR_S + DAY_S);
+
+        assertThat(fresh.read(open).origin()).isEqualTo(Origin.RESTORED);
+        assertThat(fresh.read(new Window(3600, open.endS())).origin()).isEqualTo(Origin.OWN);
+    }
+
+    private static Bytes rows() {
+        Encoder rows = new Encoder();
+        for (int i = 0; i < 20; i++) {
+            new Amount()
+                    .set(i, 1)
+                    .write(rows.putString("tenant-" + i).putString("calls").putVarint(3));
+        }
+        return rows.bytes();
+    }
+
     private Ledger withSealedHour() throws IOException {
         Ledger ledger = new Ledger(SETTINGS, false, "v1", HOUR_S);
         ledger.count(MINUTE);
@@ -260,15 +358,7 @@ class RestoreTest {
         }
 
         void count(Window minute) {
-            Encoder rows = new Encoder();
-            for (int i = 0; i < 20; i++) {
-                new Amount()
-                        .set(i, 1)
-                        .write(rows.putString("tenant-" + i).putString("calls").putVarint(3));
-            }
-            commit(
-                    Math.max(state.timeS() + 1, minute.endS()),
-                    List.of(new Commit.Block(minute.startS(), rows.bytes())));
+            commit(Math.max(state.timeS() + 1, minute.endS()), List.of(new Commit.Block(minute.startS(), rows())));
         }
 
         private void commit(long toS, List<Commit.Block> blocks) {
@@ -295,7 +385,13 @@ class RestoreTest {
         byte[] backup() {
             History history = state.reads().history().orElseThrow();
             Encoder out = new Encoder().putRaw(BackupFormat.preamble());
-            BackupFormat.writeFrame(new Start("cluster", settings, Retention.defaults(settings), history), out);
+            long adjustedThrough = backfill == null ? 0 : backfill.lastPosition();
+            BackupFormat.writeFrame(
+                    new Start("cluster", settings, Retention.defaults(settings), history, adjustedThrough, logsAhead),
+                    out);
+            if (backfill != null) {
+                BackupFormat.writeFrame(new BackupRecord.Adjusted(backfill), out);
+            }
             out.putRaw(state.reads().backupFrames(0, history.position()).get());
             BackupFormat.writeFrame(new End(store.headersAfter(0, 100).size(), history.keptFromS()), out);
             return out.bytes().copy();
@@ -308,8 +404,38 @@ class RestoreTest {
         RestoreProgress offer(String name, byte[] backup, int from, int to, boolean nothingLost) {
             RestoreSlice slice =
                     new RestoreSlice(name, from, nothingLost, clocksJumped, new Bytes(backup, from, to - from));
-            state.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), slice).encode());
+            apply(slice);
             return state.reads().restoreProgress();
+        }
+
+        void apply(RestoreSlice slice) {
+            state.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), slice).encode());
+        }
+
+        void assertExpiresOneDayFromNow(Window window) {
+            runUntil(state.timeS() + DAY_S - 1);
+            retain(timeline);
+            assertThat(read(window).totals()).hasSize(20);
+            runUntil(state.timeS() + 1);
+            retain(timeline);
+            assertThat(read(window).expired()).isTrue();
+        }
+
+        /** As a leader does whose node has this view of control. */
+        void retain(Timeline view) {
+            List<Bytes> log = new ArrayList<>();
+            LedgerLeader leader = state.lead((entry, onDoubt) -> log.add(entry), 0);
+            leader.poll(view, 0);
+            leader.retain(ONE_DAY);
+            leader.offer(Offer.NOTHING, 0, new LedgerLeader.Reply() {
+                @Override
+                public void confirmed(LedgerReads reads) {}
+
+                @Override
+                public void inDoubt() {}
+            });
+            leader.poll(view, 0);
+            log.forEach(state::apply);
         }
     }
 }

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * What keeps complete windows from sealing.
@@ -44,6 +46,34 @@ public record Sealing(
         Map<String, Long> own = new TreeMap<>(sealedS);
         holds.forEach((partner, heldS) -> own.merge(partner, heldS.getOrDefault(version, 0L), Math::min));
         return holds.getOrDefault(version, own);
+    }
+
+    /**
+     * The one rule for whether a window has sealed. An owner that is being recomputed allows only what every owner had
+     * allowed when that began.
+     *
+     * @param sealedS as {@link #sealedS}
+     * @param holds as {@link #holds}
+     */
+    public static boolean isSealed(
+            Window window,
+            ToLongFunction<String> sealedS,
+            Map<String, Map<String, Long>> holds,
+            Routing routing,
+            Settings settings) {
+        long sealsAtS = settings.sealsAtS(window);
+        return routing.at(window.startS()).owners().keySet().stream().allMatch(owner -> {
+            Map<String, Long> held = holds.get(owner);
+            return held == null ? sealedS.applyAsLong(owner) >= sealsAtS : covers(held, window, routing, settings);
+        });
+    }
+
+    /** By {@link #isSealed}, every window that is due by this tick has sealed, whoever owns it. */
+    public static long throughS(Map<String, Long> sealedS, Map<String, Map<String, Long>> holds) {
+        return Stream.concat(Stream.of(sealedS), holds.values().stream())
+                .flatMap(byVersion -> byVersion.values().stream())
+                .min(Long::compare)
+                .orElse(0L);
     }
 
     /** Whether all of the window's owners let it seal. */
