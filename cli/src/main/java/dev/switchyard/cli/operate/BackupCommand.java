@@ -84,9 +84,12 @@ public final class BackupCommand extends ClusterCommand {
 
     private void copyEarlier(Start now, OutputStream draft) throws IOException {
         BackupFile.check(file, record -> {
-            if (record instanceof Start then && !then.clusterId().equals(now.clusterId())) {
+            if (record instanceof Start then
+                    && !(then.clusterId().equals(now.clusterId())
+                            && now.history().continues(then.history()))) {
                 throw Failure.refused(
-                        file + " is a backup of another cluster, and is never overwritten; name a new file");
+                        file
+                                + " is a backup of another cluster, or of an earlier founding of this one, and is never overwritten; name a new file");
             }
             if (record instanceof BackupRecord.Adjusted) {
                 append(record, draft);

@@ -13,6 +13,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,7 +71,10 @@ public final class RestoreCommand extends ClusterCommand {
         if (checkOnly) {
             return out.result(result(backup, null, List.of()), file + " is whole: " + content + ".");
         }
-        clocksJumped = backup.takenAt().isAfter(cluster.api().status().logTime().plus(JUMP));
+        // Log time lags while the new cluster is down, and this machine's clock may be wrong, so both must say so.
+        Instant takenBy = backup.takenAt().minus(JUMP);
+        clocksJumped = takenBy.isAfter(Instant.now())
+                && takenBy.isAfter(cluster.api().status().logTime());
         RestoreProgress done = upload(backup);
         long completeFromS = done.completeFromS();
         if (completeFromS == Long.MIN_VALUE) {
@@ -128,8 +132,9 @@ public final class RestoreCommand extends ClusterCommand {
                 progress = offer(api, backup, offset, slice);
             }
             return progress;
-        } catch (ApiException e) {
-            throw begun && e.isTransient()
+        } catch (ApiException | Failure e) {
+            boolean refused = e instanceof ApiException call && call.status() == HttpURLConnection.HTTP_CONFLICT;
+            throw begun && !refused
                     ? Failure.unknown("the restore is part done; run it again with the same file: " + e.getMessage())
                     : e;
         }

@@ -10,14 +10,22 @@ import java.util.Map;
  * @param position every window that was sealed by then has a place in the feed of changes up to this one
  * @param keptFromS by size, the start of the first window that retention had kept
  * @param unsealed how many windows had rows but were not sealed
+ * @param foundedS the ledger's first tick; 0 in a backup from a release up to 0.3
  */
-public record History(List<Era> eras, long position, Map<Long, Long> keptFromS, int unsealed) {
+public record History(List<Era> eras, long position, Map<Long, Long> keptFromS, int unsealed, long foundedS) {
     public History {
         eras = List.copyOf(eras);
         keptFromS = Map.copyOf(keptFromS);
         if (eras.isEmpty()) {
             throw new IllegalArgumentException("a history needs an era");
         }
+    }
+
+    /** A cluster that is founded again from its charter keeps its id, but begins another history. */
+    public boolean continues(History earlier) {
+        boolean sameFounding =
+                earlier.foundedS == 0 ? earlier.newest().timeS() >= foundedS : earlier.foundedS == foundedS;
+        return sameFounding && earlier.position <= position;
     }
 
     public Era newest() {

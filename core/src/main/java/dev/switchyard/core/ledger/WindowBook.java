@@ -315,7 +315,7 @@ final class WindowBook {
         }
         List<Era> eras = new ArrayList<>(restoration.eras());
         eras.add(progress.era(restoration.completeFromS()));
-        return new History(eras, position, archive.keptFromS(), live.size());
+        return new History(eras, position, archive.keptFromS(), live.size(), progress.firstTickS());
     }
 
     /** One frame, then one for each live window. */

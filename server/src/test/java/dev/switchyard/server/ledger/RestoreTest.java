@@ -303,7 +303,8 @@ class RestoreTest {
         Ledger old = withSealedHour();
         Window open = Window.containing(3600, old.state.timeS());
         AdjustmentBlock one = AdjustmentBlock.backfilled(open, "v1", rows()).get(0);
-        backfill = new AdjustmentBlock(1, one.size(), HOUR_S, open, one.bucket(), false, "v1", one.rows(), one.members());
+        backfill =
+                new AdjustmentBlock(1, one.size(), HOUR_S, open, one.bucket(), false, "v1", one.rows(), one.members());
         Ledger fresh = new Ledger(SETTINGS, true, "v2", old.state.timeS() + 60);
         assertThat(fresh.restore(old.backup(), true).done()).isTrue();
         fresh.runUntil(HOUR_S + DAY_S);

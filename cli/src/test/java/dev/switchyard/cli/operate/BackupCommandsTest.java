@@ -1,0 +1,143 @@
+package dev.switchyard.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.switchyard.cli.Switchyard;
+import dev.switchyard.core.backup.BackupFormat;
+import dev.switchyard.core.backup.BackupRecord.End;
+import dev.switchyard.core.backup.BackupRecord.Sealed;
+import dev.switchyard.core.backup.BackupRecord.Start;
+import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.backup.History;
+import dev.switchyard.core.backup.RestoreProgress;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands {@code backup} and {@code restore}, before a node whose replies a test sets. */
+class BackupCommandsTest {
+    private static final Settings SETTINGS = Settings.of(List.of(60L), 900, 300, 2, 1);
+    private static final long DAY_S = 86_400;
+
+    @TempDir
+    Path dir;
+
+    private final long nowS = Instant.now().getEpochSecond();
+    private final HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final List<String> restoreQueries = new CopyOnWriteArrayList<>();
+    private final StringWriter said = new StringWriter();
+    private volatile long logTimeS = nowS;
+    private volatile int sliceStatus = 200;
+    private volatile RestoreProgress progress = new RestoreProgress(true, 0, 1, nowS - 9 * DAY_S, nowS, null);
+
+    BackupCommandsTest() throws IOException {}
+
+    @BeforeEach
+    void start() throws IOException {
+        node.createContext("/v1/status", call -> reply(call, 200, Map.of("log_time", Instant.ofEpochSecond(logTimeS))));
+        node.createContext("/v1/backup", call -> reply(call, 200, start(nowS - 3600, nowS)));
+        node.createContext("/v1/backup/windows", call -> call.sendResponseHeaders(200, -1));
+        node.createContext("/v1/restore", call -> {
+            restoreQueries.add(call.getRequestURI().getQuery());
+            reply(call, call.getRequestBody().readAllBytes().length == 0 ? 200 : sliceStatus, progress);
+        });
+        node.start();
+        Files.writeString(
+                dir.resolve("cluster.json"), """
+                {"format": 1, "token": "t", "processes": [{"name": "n", "data": "n", "log": "n.log", "url": "http://127.0.0.1:%d"}]}
+                """.formatted(node.getAddress().getPort()));
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"401, 3", "409, 1"})
+    void aRestoreThatFailsPartWayIsOfUnknownOutcome(int status, int exitCode) throws IOException {
+        progress = new RestoreProgress(false, 20, 0, 0, nowS, null);
+        sliceStatus = status;
+        assertThat(run("restore", file(0, nowS - 10))).as(said::toString).isEqualTo(exitCode);
+    }
+
+    @Test
+    void aSecondMoveLeavesNothingOut() throws IOException {
+        assertThat(run("restore", file(0, nowS - 10))).as(said::toString).isZero();
+        assertThat(said.toString()).contains("Restored 1 sealed").doesNotContain("LEFT OUT");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, false", "1, true"})
+    void onlyABackupFromTheFutureIsTakenForAJumpOfTheClocks(int takenInDays, boolean jumped) throws IOException {
+        logTimeS = nowS - 2 * DAY_S;
+        run("restore", file(0, nowS + takenInDays * DAY_S));
+        assertThat(restoreQueries).singleElement().asString().contains("clocks_jumped=" + jumped);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupOfAnEarlierFoundingIsNeverOverwritten(boolean ofOldRelease) throws IOException {
+        Path earlier = file(ofOldRelease ? 0 : nowS - 2 * DAY_S, nowS - DAY_S);
+        byte[] before = Files.readAllBytes(earlier);
+        assertThat(run("backup", earlier)).as(said::toString).isEqualTo(1);
+        assertThat(earlier).hasBinaryContent(before);
+
+        assertThat(run("backup", file(ofOldRelease ? 0 : nowS - 3600, nowS - 10)))
+                .as(said::toString)
+                .isZero();
+    }
+
+    private int run(String command, Path file) {
+        PrintWriter out = new PrintWriter(said);
+        return Switchyard.run(out, out, command, file.toString(), "--dir", dir.toString());
+    }
+
+    /** With one window, which sealed just before it was taken. */
+    private Path file(long foundedS, long takenS) throws IOException {
+        Window window = Window.containing(60, takenS - 1000);
+        Encoder out = new Encoder().putRaw(BackupFormat.preamble());
+        BackupFormat.writeFrame(start(foundedS, takenS), out);
+        BackupFormat.writeFrame(
+                new Sealed(new WindowHeader(window, 1, true, takenS, 1, 1, List.of(), Map.of()), List.of()), out);
+        BackupFormat.writeFrame(new End(1, Map.of()), out);
+        return Files.write(dir.resolve("history.backup"), out.bytes().copy());
+    }
+
+    private static Start start(long foundedS, long timeS) {
+        Era era = new Era(timeS, new Routing(List.of(Epoch.first("v1"))), Map.of("v1", timeS), Long.MIN_VALUE);
+        return new Start(
+                "cluster", SETTINGS, Retention.defaults(SETTINGS), new History(List.of(era), 1, Map.of(), 0, foundedS));
+    }
+
+    private static void reply(HttpExchange call, int status, Object body) throws IOException {
+        call.sendResponseHeaders(status, 0);
+        call.getResponseBody().write(Json.encode(body).copy());
+        call.close();
+    }
+}
