@@ -105,6 +105,11 @@ public final class BlockWriter {
         return columns.bytes() + series.definedBytes() + sources.definedBytes();
     }
 
+    /** How much more than {@link #bytes} the block can come to take. */
+    public int wideningBytes() {
+        return columns.wideningBytes();
+    }
+
     /** The text that every reader holds until the numbering starts again. */
     public long dictionaryBytes() {
         return series.textBytes() + sources.textBytes();

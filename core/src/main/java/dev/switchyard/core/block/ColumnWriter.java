@@ -26,6 +26,8 @@ final class ColumnWriter {
 
     /** About what an event's numbers take. */
     private static final int NUMBER_BYTES = 10;
+    /** Its time and amount, and the numbers of its names, id, scale and shape. */
+    private static final int WIDEST_NUMBER_BYTES = 28;
 
     final RestWriter rests = new RestWriter();
 
@@ -125,6 +127,10 @@ final class ColumnWriter {
     /** About how large the block is so far. */
     int bytes() {
         return NUMBER_BYTES * series.size() + ids.size() + wideAmounts.size() + rests.bytes();
+    }
+
+    int wideningBytes() {
+        return (WIDEST_NUMBER_BYTES - NUMBER_BYTES) * series.size() + rests.wideningBytes();
     }
 
     /** Ends the block. The result is valid until the next is taken. */

@@ -21,9 +21,11 @@ final class FieldMap extends AbstractMap<String, @Nullable Object> {
     private final @Nullable BlockReader amounts;
 
     private final int event;
+    private final NestedValues nested;
     private @Nullable Map<String, @Nullable Object> copy;
 
-    FieldMap(Keys keys, FieldReader[] fields, int row, @Nullable BlockReader amounts, int event) {
+    FieldMap(Keys keys, FieldReader[] fields, int row, @Nullable BlockReader amounts, int event, NestedValues nested) {
+        this.nested = nested;
         this.keys = keys;
         this.fields = fields;
         this.row = row;
@@ -64,7 +66,12 @@ final class FieldMap extends AbstractMap<String, @Nullable Object> {
     }
 
     private @Nullable Object valueOf(Keys member) {
-        return member.isObject() ? new FieldMap(member, fields, row, null, event) : fields[member.field].value(row);
+        Object value = member.isObject()
+                ? new FieldMap(member, fields, row, null, event, nested)
+                : fields[member.field].value(row);
+        // By class, since a test for an interface that fails takes a search.
+        boolean plain = value instanceof String || value instanceof BigDecimal || value instanceof Boolean;
+        return value == null || plain ? value : nested.first(event, member, value);
     }
 
     private Map<String, @Nullable Object> copied() {

@@ -29,6 +29,9 @@ final class FieldWriter {
     /** About what a kind and a number take. */
     private static final int NUMBER_BYTES = 2;
 
+    /** What they can take beyond that: one wide number widens its whole column. */
+    static final int WIDENING_BYTES = 1 + Long.BYTES - NUMBER_BYTES;
+
     private NumberColumn kinds = new NumberColumn();
     private NumberColumn numbers = new NumberColumn();
     private Encoder texts = new Encoder(0);

@@ -17,6 +17,7 @@ final class RestReader {
 
     private final RestNames names;
     private final PackedNumbers shapes;
+    private final NestedValues nested = new NestedValues();
     /** By the shape's number. */
     private FieldReader[][] fields = {NO_FIELDS};
     /** Each event's place among those of its shape; null if they all have one shape. */
@@ -77,7 +78,7 @@ final class RestReader {
     Map<?, ?> attributes(int event) {
         int shape = shapes.getInt(event);
         if (shape >= Shape.FIRST_DEFINED) {
-            return new FieldMap(names.keys(shape), fields[shape], row(event), null, event);
+            return new FieldMap(names.keys(shape), fields[shape], row(event), null, event, nested);
         }
         if (shape == Shape.NONE) {
             return Map.of();
@@ -97,7 +98,7 @@ final class RestReader {
         int shape = shapes.getInt(event);
         Keys keys = shape >= Shape.FIRST_DEFINED ? names.keys(shape).data : null;
         if (keys != null && keys.isObject()) {
-            return new FieldMap(keys, fields[shape], row(event), amounts, event);
+            return new FieldMap(keys, fields[shape], row(event), amounts, event, nested);
         }
         Map<String, @Nullable Object> data = new LinkedHashMap<>();
         if (attributes(event).get("data") instanceof Map<?, ?> members) {

@@ -49,6 +49,7 @@ final class RestWriter {
 
     private int fields;
     private int bytes;
+    private int values;
 
     // The batch being added. They grow with it, since most writers of parked events see few.
     private RestBatch batch = new RestBatch(0);
@@ -94,6 +95,7 @@ final class RestWriter {
     }
 
     private void use(Shape shape, int events) {
+        values += events * shape.fields.length;
         if (shape.rows == 0) {
             used.add(shape);
         }
@@ -221,6 +223,11 @@ final class RestWriter {
         return bytes + defined.size() + words.definedBytes();
     }
 
+    /** How much more than {@link #bytes} the columns can come to take. */
+    int wideningBytes() {
+        return FieldWriter.WIDENING_BYTES * values;
+    }
+
     /** Empties the columns. */
     void writeTo(Encoder out) {
         numbers.writeTo(out);
@@ -239,6 +246,7 @@ final class RestWriter {
         usedBefore = used;
         used = new ArrayList<>();
         bytes = 0;
+        values = 0;
     }
 
     /** The shapes defined since the last call, valid until the next definition. */

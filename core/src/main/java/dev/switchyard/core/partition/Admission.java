@@ -243,6 +243,11 @@ final class Admission {
         return block.bytes() + parkedBytes + backfill.weightBytes();
     }
 
+    /** How large it can turn out, once its columns are packed. */
+    int mostBytes() {
+        return bytes() + block.wideningBytes();
+    }
+
     long parkingTableBytes() {
         return parking.tableBytes();
     }

@@ -101,7 +101,7 @@ public final class PartitionLeader {
         } else if (inFlightBytes > MAX_UNAPPLIED_BYTES || inFlight.size() >= MAX_UNAPPLIED_BATCHES) {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
-            if (admission.bytes() + 3L * run.length() > MAX_BATCH_BYTES) {
+            if (admission.mostBytes() + 3L * run.length() > MAX_BATCH_BYTES) {
                 append(admission, null, nowMs);
             }
             try {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -218,6 +219,24 @@ class AdmissionTest {
         judge(RandomEvents.encode(events.next(2000, 50, 5)));
         follower.apply(follower.index() + 1, lastApplied);
         assertThat(follower.canRehearse()).isFalse();
+    }
+
+    @Test
+    void aFewWideNumbersInManyFieldsDoNotOverfillAnEntry() {
+        for (int run = 0; run < 20; run++) {
+            List<Sample> samples = new ArrayList<>();
+            for (int i = 0; i < 1000; i++) {
+                String number = i == 999 ? "99999999999999999" : "0";
+                String data = IntStream.range(0, 52)
+                        .mapToObj(field -> "\"f" + field + "\":" + number)
+                        .collect(Collectors.joining(","));
+                samples.add(new Sample(
+                        "t", "m", "s", run + "-" + i, EventFormat.nanos(NOW_S, 0), null, "{\"data\":{" + data + "}}"));
+            }
+            leader.submit(RandomEvents.encode(samples), NOW_S * 1000, 0, verdicts -> {});
+        }
+
+        assertThat(unapplied.entries.stream().map(Bytes::length)).isNotEmpty().allMatch(length -> length <= 4 << 20);
     }
 
     private static Bytes at(long... timesNanos) {
