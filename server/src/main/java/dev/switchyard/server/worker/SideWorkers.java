@@ -64,6 +64,13 @@ public final class SideWorkers {
         return shared.process.thenCompose(process -> process.ready().thenApply(ready -> process));
     }
 
+    /** Call it once a second. A process that is killed fails its runs, and their next lease starts another. */
+    synchronized void watch() {
+        running.values().stream()
+                .filter(shared -> shared.process.isDone() && !shared.hasEnded())
+                .forEach(shared -> shared.process.join().watch());
+    }
+
     private synchronized void release(Build build, Shared shared) {
         if (--shared.users == 0) {
             running.remove(build, shared);

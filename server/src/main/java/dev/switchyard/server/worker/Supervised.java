@@ -25,8 +25,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps one lane's worker process running with one build. */
 final class Supervised implements LaneWorker {
     private static final Logger LOG = LoggerFactory.getLogger(Supervised.class);
-    private static final int SILENT_LOOKS = 15;
-    private static final int LOADING_LOOKS = 60;
     private static final long MAX_PAUSE_MS = 10_000;
     private static final long STUCK_PAUSE_MS = 5_000;
 
@@ -144,8 +142,8 @@ final class Supervised implements LaneWorker {
     @Override
     public void watch() {
         WorkerProcess running = process;
-        if (running != null && running.look() > (running.isReady() ? SILENT_LOOKS : LOADING_LOOKS)) {
-            running.kill();
+        if (running != null) {
+            running.watch();
         }
     }
 

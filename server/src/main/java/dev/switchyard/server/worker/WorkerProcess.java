@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One child JVM that runs one build. Any thread may call it, and none is ever blocked by the child. */
 public final class WorkerProcess implements Worker, AutoCloseable {
+    private static final int SILENT_LOOKS = 15;
+    private static final int LOADING_LOOKS = 60;
+
     private static final double BUSY_SHARE = 0.1;
     private static final long ROOM_LOOK_NS = 2_000_000;
     /** A process that a signal ended has this status plus the signal's number. */
@@ -194,9 +197,11 @@ public final class WorkerProcess implements Worker, AutoCloseable {
         return busyShare;
     }
 
-    /** For how many calls in a row the process has said nothing. */
-    int look() {
-        return silentLooks.incrementAndGet();
+    /** Call it once a second. It kills a process that has said nothing for too many calls in a row. */
+    void watch() {
+        if (silentLooks.incrementAndGet() > (isReady() ? SILENT_LOOKS : LOADING_LOOKS)) {
+            kill();
+        }
     }
 
     private void write() {

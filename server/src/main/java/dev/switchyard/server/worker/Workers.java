@@ -43,7 +43,9 @@ public final class Workers implements AutoCloseable {
     }
 
     public SideWorkers side(ClusterLink link, Executor starter) {
-        return new SideWorkers(settings, link, lateUses, starter);
+        SideWorkers side = new SideWorkers(settings, link, lateUses, starter);
+        loop.every(1000, side::watch);
+        return side;
     }
 
     /**
