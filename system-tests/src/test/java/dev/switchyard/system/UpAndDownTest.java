@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.switchyard.cli.Switchyard;
 import dev.switchyard.cli.local.LocalCluster;
 import dev.switchyard.cli.local.Ports;
 import dev.switchyard.load.Load;
@@ -12,10 +13,12 @@ import dev.switchyard.load.generate.Shape;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -31,6 +34,7 @@ class UpAndDownTest {
         JsonNode before = description();
         CLUSTER.run("up", "--windows", "2s,10s").exits(0);
         assertThat(CLUSTER.run("up", "--windows", "1m").exits(1).stderr()).contains("keeps its stored settings");
+        assertThat(CLUSTER.run("up", "--remember", "3d").exits(1).stderr()).contains("switchyard retention");
         assertThat(description()).isEqualTo(before);
         assertThat(CLUSTER.status().settings()).isEqualTo(TestCluster.SMALL);
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(descriptionFile())))
@@ -41,6 +45,33 @@ class UpAndDownTest {
             assertThat(signal.onExit().join().exitValue())
                     .as("the pid names a process group")
                     .isZero();
+        }
+    }
+
+    @Test
+    void onceTheFirstTokenIsRevokedTheOneInTheEnvironmentStandsIn() throws Exception {
+        try (TestCluster cluster = TestCluster.small().start()) {
+            String mine = cluster.done("token", "create", "mine", "--role", "operate")
+                    .get("token")
+                    .asText();
+            cluster.done("token", "revoke", "operator");
+            assertThat(cluster.run("up", "--wait", "20s").exits(1).stderr()).contains("revoked", "SWITCHYARD_TOKEN");
+
+            for (String command : List.of("up", "trail")) {
+                ProcessBuilder call = new ProcessBuilder(
+                                ProcessHandle.current().info().command().orElseThrow(),
+                                "-cp",
+                                System.getProperty("java.class.path"),
+                                Switchyard.class.getName(),
+                                command,
+                                "--dir",
+                                cluster.dir().toString())
+                        .redirectErrorStream(true);
+                call.environment().put("SWITCHYARD_TOKEN", mine);
+                Process run = call.start();
+                String said = new String(run.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+                assertThat(run.waitFor()).as(said).isZero();
+            }
         }
     }
 

@@ -7,6 +7,8 @@ import dev.switchyard.cli.local.ProcessTable.Entry;
 import dev.switchyard.cli.setup.Founding;
 import dev.switchyard.cli.setup.Members;
 import dev.switchyard.cli.setup.PrivateFiles;
+import dev.switchyard.client.api.ApiException;
+import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Member;
@@ -177,7 +179,24 @@ public final class LocalCluster {
     }
 
     public Status awaitReady(Duration limit) {
-        return readiness(members(), description().token()).await(limit);
+        try {
+            return readiness(members(), description().token()).await(limit);
+        } catch (ApiException revoked) {
+            return readiness(
+                            members(),
+                            ownToken()
+                                    .orElseThrow(
+                                            () -> Failure.refused(
+                                                    "the nodes run, but the token in cluster.json is revoked; put a valid one in SWITCHYARD_TOKEN")))
+                    .await(limit);
+        }
+    }
+
+    /** It stands in only for a stored token that is revoked, since it may well be meant for another cluster. */
+    private static Optional<String> ownToken() {
+        return Optional.ofNullable(System.getenv("SWITCHYARD_TOKEN"))
+                .map(String::strip)
+                .filter(token -> token.matches("\\p{Graph}+"));
     }
 
     private Readiness readiness(List<Member> members, String token) {
@@ -265,10 +284,26 @@ public final class LocalCluster {
     /** With the URLs in the order of {@link #names}. */
     public Endpoints endpoint() {
         Description description = description();
-        return new Endpoints(
+        Endpoints stored = new Endpoints(
                 description.processes().stream().map(NodeEntry::url).toList(),
                 description.token(),
                 description.ca() == null ? null : folder.certificates().caFile());
+        return ownToken()
+                .filter(own -> !own.equals(stored.token()) && isRevoked(stored))
+                .map(own -> new Endpoints(stored.urls(), own, stored.caFile()))
+                .orElse(stored);
+    }
+
+    private static boolean isRevoked(Endpoints stored) {
+        try {
+            new ClusterApi(stored)
+                    .withPatience(Duration.ZERO)
+                    .withTimeout(Duration.ofSeconds(2))
+                    .get("/v1/trail?limit=1", Object.class);
+            return false;
+        } catch (ApiException e) {
+            return e.status() == 401;
+        }
     }
 
     Description description() {

@@ -86,6 +86,9 @@ final class Readiness {
             }
             return obstacle;
         } catch (ApiException e) {
+            if (e.status() == 401) {
+                throw e; // Waiting would not help.
+            }
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }

@@ -122,6 +122,12 @@ public final class UpCommand implements Subcommand {
                     dir
                             + " already holds a cluster, which keeps its stored settings, ports and jobs. Leave those options out to start it, or give another --dir");
         }
+        // A script that repeats its first call must go on working, whatever `retention` has done since.
+        if (options.contradict(charter.retention())) {
+            throw Failure.refused(
+                    dir
+                            + " already holds a cluster. Start it without --retain-log and --remember, and change those with `switchyard retention`");
+        }
         for (String name : clockOffsets.keySet()) {
             if (cluster.pid(name).isPresent()) {
                 out.note(name + " is already running, so its clock stays as it is.");

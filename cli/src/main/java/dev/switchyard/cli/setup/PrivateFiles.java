@@ -2,10 +2,12 @@ package dev.switchyard.cli.setup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.ObjectReader;
 import dev.switchyard.cli.Failure;
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
-import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.raft.Disk;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -20,6 +22,15 @@ import java.util.Objects;
 
 /** Files that hold secrets: only their owner can read them, and they appear whole or not at all. */
 public final class PrivateFiles {
+    /** A charter holds the first job's jar as one string, which is longer than Jackson allows by default. */
+    private static final ObjectReader READER = Json.MAPPER
+            .reader()
+            .with(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(Integer.MAX_VALUE)
+                            .build())
+                    .build());
+
     private PrivateFiles() {}
 
     /** What a file is to hold. */
@@ -57,8 +68,8 @@ public final class PrivateFiles {
 
     public static <T> T readJson(Path file, Class<T> type) throws IOException {
         try {
-            return Json.decode(Bytes.of(Files.readAllBytes(file)), type);
-        } catch (MalformedException e) {
+            return READER.forType(type).readValue(Files.readAllBytes(file));
+        } catch (JsonProcessingException e) {
             // The parser's message can quote the file, and so a secret.
             throw Failure.wrongCall(file + " is damaged, or is not a file that switchyard wrote for this purpose");
         }

@@ -116,6 +116,12 @@ public final class SettingsOptions {
                 || (ledgerShards != null && ledgerShards != stored.ledgerShards());
     }
 
+    /** Whether an option was given that differs from what a cluster was founded with. */
+    public boolean contradict(Retention kept) {
+        return seconds("--retain-log", retainLog, kept.logS()) != kept.logS()
+                || seconds("--remember", remember, kept.rememberS()) != kept.rememberS();
+    }
+
     private Settings over(Settings base, int logCount, int usualPartitions) {
         try {
             Settings settings = Settings.of(
