@@ -9,4 +9,6 @@
 **Fix.** The decoder converts `data_base64`, which is also how binary mode arrives, so Kafka's binding and structured events are covered too.
 A name that is no charset, such as `binary`, is ignored as before. JSON in UTF-16 that names no charset is refused.
 
+**A slip.** `Charset.isSupported` throws on a name that starts with an underscore, which ended `send` and the Kafka source. The tester of these fixes, a model, found it.
+
 **Test.** `CloudEventsTest.dataThatIsSentAsBytesIsReadInItsCharset`.

@@ -8,6 +8,8 @@
 
 **Fix.** The room is the most that there has been in the last five minutes, and never under a 500th of the disk. So a passing shortage can delay events, but costs no identity.
 
+**A gap in the first try.** A node that restarted during the shortage forgot at once, as the tester of this fix, a model, showed. A start now counts as ample room.
+
 **Left, and not yet tried.** An identity that has left memory is found on disk only by its first time, so a resend with a new time still counts again.
 Each replica still forgets by its own room, so one whose shortage lasts shortens the memory of any log that it comes to lead.
 

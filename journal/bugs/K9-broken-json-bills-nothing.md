@@ -6,7 +6,10 @@
 
 **Cause.** Data that began with a brace and did not parse was taken for opaque bytes.
 
-**Fix.** It is refused if it resembles an object: a brace and then a key, the start of one, or the word `value`. Refusing all that begins with a brace
+**Fix.** It is refused if it resembles an object: a brace and a quoted key, or plain text with members between braces. Refusing all that begins with a brace
 would have refused one in 256 binary bodies.
+
+**A wrong first try.** It dropped all NULs to see UTF-16, and took any word before a colon for a key. The tester of these fixes, a model, had valid protobuf and Avro
+refused whenever a length in them was 123.
 
 **Test.** `CloudEventsTest.brokenJsonIsRefusedWhateverTypeItDeclares`.

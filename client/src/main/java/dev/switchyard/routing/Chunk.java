@@ -1,4 +1,5 @@
 package dev.switchyard.routing;
+import java.util.function.IntPredicate;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
@@ -136,6 +137,27 @@ final class Chunk {
             }
         }
         return parts;
+    }
+
+    /** A chunk of the events at some places in this one, which has yet to leave. */
+    Chunk select(IntPredicate places) {
+        Chunk part = new Chunk(sequence, createdMs, new byte[0]);
+        EventReader reader = new EventReader(bytes());
+        int position = 0;
+        for (Piece piece : pieces) {
+            for (int slot = piece.slot; slot < piece.slot + piece.count; slot++, position++) {
+                reader.next();
+                if (places.test(position)) {
+                    part.take(piece.delivery, slot, reader);
+                }
+            }
+        }
+        return part;
+    }
+
+    void begin(Repeats.Turn own) {
+        turn = own;
+        own.unsettled = count;
     }
 
     private void take(Delivery delivery, int slot, EventReader event) {

@@ -43,7 +43,7 @@ final class LogQueue {
     private final Queue<Chunk> again = new PriorityQueue<>(Comparator.comparingLong(chunk -> chunk.sequence));
     private final Deque<Resting> resting = new ArrayDeque<>();
     private final Repeats repeats = new Repeats();
-    /** Chunks that wait for an earlier one's verdicts, in their order. */
+    /** Events that wait for an earlier chunk's verdicts, in their order. */
     private final Deque<Chunk> repeating = new ArrayDeque<>();
 
     private @Nullable String leader;
@@ -171,9 +171,8 @@ final class LogQueue {
             }
             // A gateway's requests have no order among themselves.
             if (chunk.turn == null && (policy.resendsAll() || chunk.holdsPart)) {
-                repeats.enter(chunk);
-                if (!chunk.awaited.isEmpty()) {
-                    repeating.add(chunk);
+                chunk = repeats.enter(chunk, repeating::add);
+                if (chunk.count() == 0) {
                     continue;
                 }
             }

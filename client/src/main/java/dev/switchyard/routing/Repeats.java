@@ -1,4 +1,6 @@
 package dev.switchyard.routing;
+import java.util.function.Consumer;
+import java.util.BitSet;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -9,12 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The identities in one log's unanswered chunks. The first event with an identity must win, but a leader may judge chunks in
- * any order. So a chunk that repeats an identity with another time or value waits for the chunk that had it first.
+ * any order. So an event that repeats an identity with another time or value waits for the chunk that had it first.
  */
 final class Repeats {
     private static final Hasher64 HASH = Hashing.komihash5_0();
-    /** In the place of a content's hash, once an identity has come with several contents. */
-    private static final int MIXED = 0;
 
     private long[] identities = {};
     private int[] contents = {};
@@ -28,26 +28,40 @@ final class Repeats {
         boolean lost;
     }
 
-    /** Gives a chunk its turn, and the turns that it must wait for. Chunks must come in their order. */
-    void enter(Chunk chunk) {
+    /**
+     * Takes a chunk that has yet to leave. Chunks must come in their order.
+     *
+     * @param waiting gets a chunk of the events that must wait, if any. The others go ahead, or waits would form a chain.
+     * @return a chunk of those others, which may be empty
+     */
+    Chunk enter(Chunk chunk, Consumer<Chunk> waiting) {
         Turn own = new Turn();
-        own.unsettled = chunk.count();
         Set<Turn> earlier = new HashSet<>();
+        BitSet repeating = new BitSet(0);
         makeRoom(chunk.count());
-        for (EventReader event = new EventReader(chunk.bytes()); event.next(); ) {
+        EventReader event = new EventReader(chunk.bytes());
+        for (int place = 0; event.next(); place++) {
             long identity = HASH.hashBytesToLong(event.array(), event.keyOffset(), event.identityLength());
-            int content = (int) HASH.hashBytesToLong(event.array(), event.offset(), event.length()) | 1;
+            int content = (int) HASH.hashBytesToLong(event.array(), event.offset(), event.length());
             int slot = find(identity);
             Turn first = turns[slot];
-            if (first == null || first.unsettled == 0) {
+            if (first == null || (first != own && first.unsettled == 0)) {
                 put(slot, identity, content, own);
             } else if (first != own && contents[slot] != content) {
                 earlier.add(first);
-                put(slot, identity, MIXED, own);
+                repeating.set(place);
             }
         }
-        chunk.turn = own;
-        chunk.awaited = earlier;
+        Chunk free = chunk;
+        if (!earlier.isEmpty()) {
+            Chunk late = chunk.select(repeating::get);
+            late.begin(new Turn());
+            late.awaited = earlier;
+            waiting.accept(late);
+            free = chunk.select(place -> !repeating.get(place));
+        }
+        free.begin(own);
+        return free;
     }
 
     /** For when no chunk is unanswered. */

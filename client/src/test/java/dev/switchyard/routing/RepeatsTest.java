@@ -1,4 +1,5 @@
 package dev.switchyard.routing;
+import java.util.concurrent.CompletableFuture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,10 +28,12 @@ class RepeatsTest {
     @Test
     void theEndOfARequestWaitsForItsStartIfItRepeatsAnIdentityWithAnotherValue() {
         Delivery request = offerLarge(1000);
-        assertThat(flights).hasSize(1);
+        assertThat(sent()).isEqualTo(FILLERS + 1);
 
-        accept(0);
         accept(1);
+        assertThat(sent()).isEqualTo(FILLERS + 1);
+        accept(0);
+        accept(2);
 
         assertThat(request.done).isDone();
     }
@@ -39,7 +42,7 @@ class RepeatsTest {
     void anExactResendWaitsForNothing() {
         offerLarge(1);
 
-        assertThat(flights).hasSize(2);
+        assertThat(sent()).isEqualTo(FILLERS + 2);
     }
 
     @Test
@@ -47,10 +50,10 @@ class RepeatsTest {
         Delivery request = offerLarge(1000);
 
         queue.answered(flights.get(0), Verdicts.of(Verdicts.Outcome.OVERLOADED), 0);
-        queue.advance("a:1", 0, flights::add);
+        accept(1);
 
-        assertThat(flights).hasSize(1);
-        assertThat(request.done).isCompletedWithValueMatching(result -> result.count(Verdict.UNKNOWN) == FILLERS + 2);
+        assertThat(sent()).isEqualTo(FILLERS + 1);
+        assertThat(request.done).isCompletedWithValueMatching(result -> result.verdict(FILLERS + 1) == Verdict.UNKNOWN);
     }
 
     @Test
@@ -63,13 +66,29 @@ class RepeatsTest {
         assertThat(flights).hasSize(2);
 
         accept(0);
-        assertThat(flights).hasSize(3);
         accept(2);
-
-        assertThat(second.done).isDone();
-        assertThat(third.done).isNotDone();
         accept(3);
-        assertThat(third.done).isDone();
+
+        assertThat(List.of(second.done, third.done)).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void aProducerThatKeepsRepeatingIdentitiesHoldsUpNoOtherEvent() {
+        queue = new LogQueue(0, RoutingPolicy.forClient(Duration.ofHours(1)), new AtomicLong());
+        for (int call = 1; call <= 50; call++) {
+            offer(write(write(write(new Encoder(), "x", call), "id-" + call, 1), "id-" + (call - 1), 2), 3);
+        }
+        assertThat(sent()).isEqualTo(50 + 2);
+
+        for (int flight = 0; flight < 50; flight++) {
+            accept(flight);
+        }
+
+        assertThat(sent()).isEqualTo(3 * 50);
+    }
+
+    private int sent() {
+        return flights.stream().mapToInt(flight -> flight.chunk.count()).sum();
     }
 
     /** In two chunks. */

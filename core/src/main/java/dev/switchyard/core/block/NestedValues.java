@@ -5,7 +5,7 @@ import java.util.Map;
 
 /** The maps and lists that a job has been given for the event at hand. It may change them, and must then get the same ones again. */
 final class NestedValues {
-    private final Map<Keys, Object> given = new IdentityHashMap<>(4);
+    private final IdentityHashMap<Keys, Object> given = new IdentityHashMap<>(4);
     private int event = -1;
 
     /** The value that this member was given first. */

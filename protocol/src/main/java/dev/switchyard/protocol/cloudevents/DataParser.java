@@ -185,7 +185,8 @@ final class DataParser {
                 draft.spelling.set(Text.EMPTY);
                 draft.data.truncate(0);
             }
-        } else if (OpaqueData.resemblesObject(content)) {
+        }
+        if (OpaqueData.isObjectInUtf16(content)) {
             return "the data is JSON, but not in UTF-8; name its charset in its content type";
         }
         keep(key, Json.encode(sent));

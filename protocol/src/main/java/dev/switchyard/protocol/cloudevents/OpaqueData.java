@@ -1,4 +1,7 @@
 package dev.switchyard.protocol.cloudevents;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import java.util.stream.Stream;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -13,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Data that arrives as bytes, and may or may not be meant as JSON. */
 final class OpaqueData {
-    private static final Pattern CHARSET = Pattern.compile("(?i);\\s*+charset\\s*+=\\s*+\"?+(\\w[\\w.:+-]*+)");
-    /** A brace, perhaps after the mark of UTF-16, and then a key, the start of one, or the word "value" anywhere. */
-    private static final Pattern OBJECT_START = Pattern.compile(
-            "(?is)[\\s\u00fe\u00ff]*+\\{\\s*+((\"[^\"]*+\"|'[^']*+'|\\w++)\\s*+[:=]|([\"'][\\w .-]*+[\"']?+)?+\\s*+$|.*\\bvalue\\b)");
+    private static final Pattern CHARSET = Pattern.compile("(?i);\\s*+charset\\s*+=\\s*+\"?+([a-z0-9][\\w.:+-]*+)");
+    private static final Pattern QUOTED_KEY = Pattern.compile("\\s*+\\{\\s*+(\"[^\"\\p{Cntrl}]++\"|'[^'\\p{Cntrl}]++')\\s*+[:=]");
+    /** A first key that is cut short, or any members between braces. Binary data can match by chance, so it must be text too. */
+    private static final Pattern LOOSE_OBJECT = Pattern.compile("(?s)\\s*+\\{\\s*+([\"'][\\w .-]++[\"']?+|[^:=]++[:=].*})\\s*+");
+
+    private static final Pattern CONTROL = Pattern.compile("[\\p{Cntrl}&&[^\\t\\r\\n]]");
 
     private OpaqueData() {}
 
@@ -35,7 +40,16 @@ final class OpaqueData {
 
     /** Whether its sender meant it as a JSON object. One in 256 binary bodies starts with a brace by chance. */
     static boolean resemblesObject(Bytes content) {
-        String text = new String(content.array(), content.offset(), content.length(), ISO_8859_1);
-        return OBJECT_START.matcher(text.replace("\0", "")).lookingAt();
+        String text = text(content, ISO_8859_1);
+        return QUOTED_KEY.matcher(text).lookingAt() || (LOOSE_OBJECT.matcher(text).matches() && !CONTROL.matcher(text).find());
+    }
+
+    /** A sender of UTF-16 should have named its charset. */
+    static boolean isObjectInUtf16(Bytes content) {
+        return Stream.of(UTF_16, UTF_16LE).anyMatch(charset -> QUOTED_KEY.matcher(text(content, charset)).lookingAt());
+    }
+
+    private static String text(Bytes content, Charset charset) {
+        return new String(content.array(), content.offset(), content.length(), charset);
     }
 }

@@ -88,7 +88,18 @@ class IdentityRoomTest {
         assertThat(room.allow(60, STORES, 0, full).diskAfterS()).isEqualTo(11);
     }
 
+    @Test
+    void aNodeThatStartsOnALowDiskForgetsNothingAtOnce() {
+        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 1), () -> 0);
+
+        assertThat(room.allow(60, STORES, 0, new Disk(5000 * GIB, -200 * GIB)).diskAfterS()).isEqualTo(Long.MIN_VALUE);
+    }
+
+    /** Of a node that has been running for an hour. */
     private static IdentityRoom room(int nodes) {
-        return new IdentityRoom(new Machine(60 * GIB, 4 * GIB, nodes), () -> 0);
+        AtomicLong nowMs = new AtomicLong();
+        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, nodes), nowMs::get);
+        nowMs.set(3_600_000);
+        return room;
     }
 }

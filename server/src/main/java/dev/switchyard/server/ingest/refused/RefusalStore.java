@@ -1,4 +1,5 @@
 package dev.switchyard.server.ingest.refused;
+import dev.switchyard.protocol.DamageException;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -91,9 +92,9 @@ final class RefusalStore implements AutoCloseable {
     }
 
     static boolean isDamage(Exception failure) {
-        return failure instanceof RocksDBException rocks
+        return DamageException.isDamage(failure) || (failure instanceof RocksDBException rocks
                 && rocks.getStatus() != null
-                && rocks.getStatus().getCode() == Status.Code.Corruption;
+                && rocks.getStatus().getCode() == Status.Code.Corruption);
     }
 
     /** Some of a damaged store's events may be nowhere else, so it is kept under another name. */

@@ -1,4 +1,5 @@
 package dev.switchyard.server.ingest.refused;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,6 +58,18 @@ class RefusalStoreTest {
             assertThat(store.read(ALL, 0).entries()).hasSize(5);
         }
         assertThat(data).isDirectoryContaining("glob:**late-damaged-*");
+    }
+
+    @Test
+    void aStoreThatLacksAFileIsSetAsideAndCopiedAgain(@TempDir Path data) throws Exception {
+        Path folder = data.resolve("late");
+        RefusalStore.open(folder, SELF, MAX_BYTES, () -> {}).close();
+        Files.delete(folder.resolve(Files.readString(folder.resolve("CURRENT")).strip()));
+        AtomicBoolean lost = new AtomicBoolean();
+
+        RefusalStore.open(folder, SELF, MAX_BYTES, () -> lost.set(true)).close();
+
+        assertThat(lost).isTrue();
     }
 
     /** Each release wrote its folder itself, when it refused these three events. */
