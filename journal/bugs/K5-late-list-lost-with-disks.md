@@ -12,7 +12,7 @@ to fetch. A copy is confirmed only once it is synced, and a failure passes it to
 **A gap in the first try.** Only RocksDB's own checksums counted as damage, so a bad sector or a missing file kept `caught_up` false for good. The tester of these
 fixes, a model, showed it. The store now also asks `DamageException`.
 
-**Cost.** A request with a refused event waits for one more sync, for a second at most. Each start of a node makes every other read its lists once.
+**Cost.** A request with a refused event waits for one more sync. Each start of a node makes every other read its lists once.
 
 **Left.** The count in `dropped` is not copied, so it starts again with a new disk.
 

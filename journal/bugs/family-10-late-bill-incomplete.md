@@ -4,11 +4,13 @@
 
 **How it showed.** It did not show on a cluster. A node that was silent for 3 s counted as empty, and the command only printed a note.
 
-**Cause.** It asked again only for unknown verdicts.
+**Cause.** It asked again only for unknown verdicts. And a node that was cut off refused late events of which it had the only copy.
 
-**Fix.** It also asks again while a node is missing, and then exits 3, having billed what it saw. Allowing one missing node was considered: but a node that
-was cut off when it refused an event has the only copy.
+**Fix.** A late event gets `unknown` unless another node has answered for its copy, so one missing node hides nothing. A node that has yet to copy a missing keeper's
+list counts as missing too. With two or more, the command asks again, and then exits 3, having billed what it saw.
 
-**Cost.** With a node that is down for good, it exits 3 until that node is removed.
+**A wrong first try** exited 3 for any missing node. `BackfillTest` rightly bills with one node down.
 
-**Test.** `LateBillCommandTest`.
+**Left.** In a flood that both peers turn away, the verdict stands, or a large late request could never be answered. The peers fetch those events within 30 s.
+
+**Test.** `LateBillCommandTest`, and in `RefusalsTest` `aLateEventIsNotRefusedWhileNoOtherNodeCanKeepIt` and `aNodeWithANewDiskDoesNotStandInForOneThatIsDown`.

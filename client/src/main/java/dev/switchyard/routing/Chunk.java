@@ -1,5 +1,4 @@
 package dev.switchyard.routing;
-import java.util.function.IntPredicate;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Events of one log, gathered from any number of deliveries, that are sent and answered together. */

@@ -1,12 +1,12 @@
 package dev.switchyard.routing;
-import java.util.function.Consumer;
-import java.util.BitSet;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.switchyard.protocol.EventReader;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

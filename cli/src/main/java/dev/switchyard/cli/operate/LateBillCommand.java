@@ -29,20 +29,25 @@ final class LateBillCommand extends ClusterCommand {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30)).withTimeout(Duration.ofSeconds(30));
         LateBill all = billAll(api);
         // The next round lists only what is left.
-        for (int attempt = 1; (all.unknown() > 0 || !all.missingNodes().isEmpty()) && attempt < ATTEMPTS; attempt++) {
+        for (int attempt = 1; (all.unknown() > 0 || mayLackSome(all)) && attempt < ATTEMPTS; attempt++) {
             all = sum(new LateBill(all.adjusted(), all.duplicate(), 0, 0, null, 0, List.of()), billAll(api));
         }
         if (all.unknown() > 0) {
             throw Failure.unknown(
                     text(all) + "\n" + Text.count(all.unknown(), "event") + " got no verdict; run it again");
         }
-        if (!all.missingNodes().isEmpty()) {
-            throw Failure.unknown(text(all) + "\nNo answer from " + String.join(", ", all.missingNodes())
+        if (mayLackSome(all)) {
+            throw Failure.unknown(text(all) + "\nNo whole list from " + String.join(", ", all.missingNodes())
                     + ", so some events may be unbilled; run it again once each is back or removed");
         }
         out.result(all, text(all));
         RefusalListCommand.noteWhatIsMissing(out, all.dropped(), all.missingNodes());
         return 0;
+    }
+
+    /** A late event is refused only once two nodes have it. */
+    private static boolean mayLackSome(LateBill bill) {
+        return bill.missingNodes().size() > 1;
     }
 
     private LateBill billAll(ClusterApi api) {

@@ -38,7 +38,7 @@ abstract class RefusalListCommand extends ClusterCommand {
             out.note("Not listed, because the store is bounded: " + Text.count(dropped, "refusal") + ".");
         }
         if (!missingNodes.isEmpty()) {
-            out.note("No answer from " + String.join(", ", missingNodes)
+            out.note("No whole list from " + String.join(", ", missingNodes)
                     + (missingNodes.size() == 1
                             ? ", whose events are listed from their copies."
                             : ". Events may be missing."));

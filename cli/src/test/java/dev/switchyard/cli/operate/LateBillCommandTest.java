@@ -22,12 +22,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LateBillCommandTest {
     @ParameterizedTest
     @CsvSource({"1, 0", "100, 3"})
-    void itIsDoneOnlyOnceEveryNodeHasShownItsList(int silentRounds, int exitCode, @TempDir Path dir)
+    void itIsNotDoneWhileBothCopiesOfAnEventMayBeOutOfSight(int silentRounds, int exitCode, @TempDir Path dir)
             throws IOException {
         AtomicInteger rounds = new AtomicInteger();
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
-            List<String> missing = rounds.incrementAndGet() <= silentRounds ? List.of("node-3") : List.of();
+            List<String> missing = rounds.incrementAndGet() <= silentRounds ? List.of("node-2", "node-3") : List.of();
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody()
                     .write(Json.encode(new LateBill(0, 0, 0, 0, null, 0, missing))

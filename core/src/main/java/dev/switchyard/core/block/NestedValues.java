@@ -1,7 +1,6 @@
 package dev.switchyard.core.block;
 
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /** The maps and lists that a job has been given for the event at hand. It may change them, and must then get the same ones again. */
 final class NestedValues {

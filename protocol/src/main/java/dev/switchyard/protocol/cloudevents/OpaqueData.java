@@ -1,9 +1,8 @@
 package dev.switchyard.protocol.cloudevents;
-import static java.nio.charset.StandardCharsets.UTF_16LE;
-import static java.nio.charset.StandardCharsets.UTF_16;
-import java.util.stream.Stream;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
@@ -12,14 +11,17 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Data that arrives as bytes, and may or may not be meant as JSON. */
 final class OpaqueData {
     private static final Pattern CHARSET = Pattern.compile("(?i);\\s*+charset\\s*+=\\s*+\"?+([a-z0-9][\\w.:+-]*+)");
-    private static final Pattern QUOTED_KEY = Pattern.compile("\\s*+\\{\\s*+(\"[^\"\\p{Cntrl}]++\"|'[^'\\p{Cntrl}]++')\\s*+[:=]");
+    private static final Pattern QUOTED_KEY =
+            Pattern.compile("\\s*+\\{\\s*+(\"[^\"\\p{Cntrl}]++\"|'[^'\\p{Cntrl}]++')\\s*+[:=]");
     /** A first key that is cut short, or any members between braces. Binary data can match by chance, so it must be text too. */
-    private static final Pattern LOOSE_OBJECT = Pattern.compile("(?s)\\s*+\\{\\s*+([\"'][\\w .-]++[\"']?+|[^:=]++[:=].*})\\s*+");
+    private static final Pattern LOOSE_OBJECT =
+            Pattern.compile("(?s)\\s*+\\{\\s*+([\"'][\\w .-]++[\"']?+|[^:=]++[:=].*})\\s*+");
 
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cntrl}&&[^\\t\\r\\n]]");
 
@@ -41,12 +43,15 @@ final class OpaqueData {
     /** Whether its sender meant it as a JSON object. One in 256 binary bodies starts with a brace by chance. */
     static boolean resemblesObject(Bytes content) {
         String text = text(content, ISO_8859_1);
-        return QUOTED_KEY.matcher(text).lookingAt() || (LOOSE_OBJECT.matcher(text).matches() && !CONTROL.matcher(text).find());
+        return QUOTED_KEY.matcher(text).lookingAt()
+                || (LOOSE_OBJECT.matcher(text).matches()
+                        && !CONTROL.matcher(text).find());
     }
 
     /** A sender of UTF-16 should have named its charset. */
     static boolean isObjectInUtf16(Bytes content) {
-        return Stream.of(UTF_16, UTF_16LE).anyMatch(charset -> QUOTED_KEY.matcher(text(content, charset)).lookingAt());
+        return Stream.of(UTF_16, UTF_16LE)
+                .anyMatch(charset -> QUOTED_KEY.matcher(text(content, charset)).lookingAt());
     }
 
     private static String text(Bytes content, Charset charset) {

@@ -311,15 +311,28 @@ class CloudEventsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\n{arn:aws:s3:::bucket/value\u0010\u0005", "\n{arn:aws:s3:::bucket", "\0\0\0\0{ vm:i-0123", "\0\0\0\0\0\0\0{", "{\0\0\0", "{", "{no JSON}"})
+    @ValueSource(
+            strings = {
+                "\n{arn:aws:s3:::bucket/value\u0010\u0005",
+                "\n{arn:aws:s3:::bucket",
+                "\0\0\0\0{ vm:i-0123",
+                "\0\0\0\0\0\0\0{",
+                "{\0\0\0",
+                "{",
+                "{no JSON}"
+            })
     void binaryDataThatHappensToHoldABraceIsCounted(String data) {
-        assertThat(binary("application/protobuf", data.getBytes(UTF_8)).problems()).isEmpty();
+        assertThat(binary("application/protobuf", data.getBytes(UTF_8)).problems())
+                .isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"_utf8", "binary", "", "\"", "é"})
     void aNameThatIsNoCharsetIsIgnored(String name) {
-        assertThat(only(binary("text/plain; charset=" + name, "7".getBytes(UTF_8))).value().toBigDecimal()).isEqualTo("7");
+        assertThat(only(binary("text/plain; charset=" + name, "7".getBytes(UTF_8)))
+                        .value()
+                        .toBigDecimal())
+                .isEqualTo("7");
     }
 
     private static DecodedEvents binary(String contentType, byte[] data) {

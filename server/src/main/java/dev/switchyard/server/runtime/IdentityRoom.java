@@ -71,7 +71,8 @@ public final class IdentityRoom {
 
     IdentityRoom(Machine machine, LongSupplier nowMs) {
         this.nowMs = nowMs;
-        diskRoom.with(Long.MAX_VALUE, nowMs.getAsLong()); // A node that starts cannot know for how long room has been short.
+        diskRoom.with(
+                Long.MAX_VALUE, nowMs.getAsLong()); // A node that starts cannot know for how long room has been short.
         this.machine = machine;
         limit = Long.getLong("switchyard.mostIdentities", machine.spareBytes() / BYTES_EACH);
     }

@@ -93,7 +93,7 @@ class GatewayTest extends IngestFixture {
     }
 
     @Test
-    void lateEventsOfSeveralLeadersAreListedOnceEachPageByPage() {
+    void lateEventsOfSeveralLeadersAreListedOnceEachPageByPage() throws InterruptedException {
         assertThat(post(2, 0, 300, Instant.EPOCH).join().count(Verdict.TOO_LATE))
                 .isEqualTo(300);
         cluster.elect(1, 0, 1, 2);
@@ -121,6 +121,8 @@ class GatewayTest extends IngestFixture {
                 .hasSize(10)
                 .allMatch(event -> event.tenant().equals("tenant-7"));
 
+        await(() -> cluster.nodes.stream()
+                .allMatch(node -> node.ingest.refusals().awaited().isEmpty()));
         cluster.nodes.get(1).kill();
         assertThat(first.ingest.refusals().listing().late(null, null, 70).join().missingNodes())
                 .containsExactly("node-1");

@@ -162,6 +162,25 @@ class RefusalsTest extends IngestFixture {
         assertThat(refused(0, "acme").toString()).contains("globex");
     }
 
+    @Test
+    void aLateEventIsNotRefusedWhileNoOtherNodeCanKeepIt() {
+        post(0, 0, 100, MockNodes.NOW).join();
+        cluster.nodes.get(1).kill();
+        cluster.nodes.get(2).kill();
+
+        assertThat(post(0, 100, 110, Instant.EPOCH).join().count(Verdict.UNKNOWN))
+                .isEqualTo(10);
+    }
+
+    @Test
+    void aNodeWithANewDiskDoesNotStandInForOneThatIsDown() {
+        cluster.nodes.get(2).kill();
+        cluster.replace(1, "node-1");
+
+        assertThat(first.ingest.refusals().listing().late(null, null, 10).join().missingNodes())
+                .contains("node-1", "node-2");
+    }
+
     private BatchResult send(EventBatch batch) throws Exception {
         try (SwitchyardClient client = cluster.client().connect()) {
             return client.send(batch).join();

@@ -92,7 +92,8 @@ class IdentityRoomTest {
     void aNodeThatStartsOnALowDiskForgetsNothingAtOnce() {
         IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 1), () -> 0);
 
-        assertThat(room.allow(60, STORES, 0, new Disk(5000 * GIB, -200 * GIB)).diskAfterS()).isEqualTo(Long.MIN_VALUE);
+        assertThat(room.allow(60, STORES, 0, new Disk(5000 * GIB, -200 * GIB)).diskAfterS())
+                .isEqualTo(Long.MIN_VALUE);
     }
 
     /** Of a node that has been running for an hour. */

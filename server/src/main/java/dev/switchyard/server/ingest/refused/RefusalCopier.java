@@ -4,8 +4,10 @@ import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
+import dev.switchyard.transport.RpcException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
@@ -44,13 +47,18 @@ final class RefusalCopier {
         this.link = link;
     }
 
-    /** Completes normally, once one peer has the batch or none will. */
-    CompletableFuture<Void> copy(RefusalBatch batch) {
+    /**
+     * Completes normally, once one peer has the batch or none will.
+     *
+     * @return false if no peer answered at all. A flood, which they could not take, does not count as that.
+     */
+    CompletableFuture<Boolean> copy(RefusalBatch batch) {
         Queue<Member> untried = nextMembers();
-        CompletableFuture<Void> first = new CompletableFuture<>();
+        AtomicBoolean inTouch = new AtomicBoolean(untried.isEmpty());
+        CompletableFuture<Boolean> first = new CompletableFuture<>();
         CompletableFuture<?>[] copies = new CompletableFuture<?>[COPIES];
-        Arrays.setAll(copies, copy -> sendToNext(batch, untried, first));
-        CompletableFuture.allOf(copies).thenRun(() -> first.complete(null));
+        Arrays.setAll(copies, copy -> sendToNext(batch, untried, first, inTouch));
+        CompletableFuture.allOf(copies).thenRun(() -> first.complete(inTouch.get()));
         return first;
     }
 
@@ -92,24 +100,26 @@ final class RefusalCopier {
     }
 
     private CompletableFuture<Void> sendToNext(
-            RefusalBatch batch, Queue<Member> untried, CompletableFuture<Void> taken) {
+            RefusalBatch batch, Queue<Member> untried, CompletableFuture<Boolean> taken, AtomicBoolean inTouch) {
         Member peer = untried.poll();
         if (peer == null) {
             return CompletableFuture.completedFuture(null);
         }
         AtomicLong unanswered = unansweredBytes.computeIfAbsent(peer.name(), name -> new AtomicLong());
         if (unanswered.get() > MAX_UNANSWERED_BYTES) {
+            inTouch.set(true);
             missed.add(peer.name());
-            return sendToNext(batch, untried, taken);
+            return sendToNext(batch, untried, taken, inTouch);
         }
         int bytes = batch.message().length();
         unanswered.addAndGet(bytes);
         return peers.call(peer.peerAddress(), IngestProtocol.COPY_REFUSALS, TIMEOUT, batch.message())
                 .whenComplete((reply, failure) -> unanswered.addAndGet(-bytes))
-                .thenRun(() -> taken.complete(null))
+                .thenRun(() -> taken.complete(true))
                 .exceptionallyCompose(failure -> {
+                    inTouch.compareAndSet(false, Failures.of(failure).kind() == RpcException.Kind.FAILED);
                     missed.add(peer.name());
-                    return sendToNext(batch, untried, taken);
+                    return sendToNext(batch, untried, taken, inTouch);
                 });
     }
 }

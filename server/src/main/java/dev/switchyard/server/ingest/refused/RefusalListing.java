@@ -102,8 +102,18 @@ public final class RefusalListing {
                         }))
                 .toList();
         return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
-                .thenApplyAsync(unused ->
-                        merge(pages.stream().map(CompletableFuture::join).toList(), limit, missing));
+                .thenApplyAsync(unused -> {
+                    List<RefusalPage> answers =
+                            pages.stream().map(CompletableFuture::join).toList();
+                    Set<String> silent = Set.copyOf(missing);
+                    for (int node = 0; node < nodes.size(); node++) {
+                        // It cannot stand in for a node whose list it has not copied.
+                        if (answers.get(node).awaits().stream().anyMatch(silent::contains)) {
+                            missing.add(nodes.get(node).name());
+                        }
+                    }
+                    return merge(answers, limit, missing);
+                });
     }
 
     private static byte[] cursor(@Nullable String after) {

@@ -12,9 +12,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readTo the key to go on after; null if the node has no more
  * @param dropped how many refusals the node has not kept, for want of room or time
+ * @param awaits the keepers whose lists it has yet to copy its share from
  */
-record RefusalPage(List<Entry> entries, byte @Nullable [] readTo, long dropped) {
+record RefusalPage(List<Entry> entries, byte @Nullable [] readTo, long dropped, List<String> awaits) {
     static final RefusalPage EMPTY = new RefusalPage(List.of(), null, 0);
+
+    RefusalPage(List<Entry> entries, byte @Nullable [] readTo, long dropped) {
+        this(entries, readTo, dropped, List.of());
+    }
+
+    RefusalPage awaiting(List<String> keepers) {
+        return new RefusalPage(entries, readTo, dropped, keepers);
+    }
 
     /** @param key a {@link RefusalKeys key}, which is the same for one identity on every node */
     record Entry(byte[] key, Refusal refusal) {}
@@ -23,6 +32,7 @@ record RefusalPage(List<Entry> entries, byte @Nullable [] readTo, long dropped) 
         Encoder out = RefusalWire.start()
                 .putBytes(readTo == null ? Bytes.EMPTY : Bytes.of(readTo))
                 .putVarint(dropped);
+        out.putList(awaits, out::putString);
         entries.forEach(entry -> entry.refusal.write(out.putBytes(Bytes.of(entry.key))));
         return out.bytes();
     }
@@ -31,10 +41,11 @@ record RefusalPage(List<Entry> entries, byte @Nullable [] readTo, long dropped) 
         Decoder in = RefusalWire.open(reply);
         Bytes readTo = in.getBytes();
         long dropped = in.getVarint();
+        List<String> awaits = in.getList(Decoder::getString);
         List<Entry> entries = new ArrayList<>();
         while (in.hasMore()) {
             entries.add(new Entry(in.getBytes().copy(), Refusal.read(in)));
         }
-        return new RefusalPage(entries, readTo.isEmpty() ? null : readTo.copy(), dropped);
+        return new RefusalPage(entries, readTo.isEmpty() ? null : readTo.copy(), dropped, awaits);
     }
 }

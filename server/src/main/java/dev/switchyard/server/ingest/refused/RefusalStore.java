@@ -1,7 +1,7 @@
 package dev.switchyard.server.ingest.refused;
-import dev.switchyard.protocol.DamageException;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.io.IOException;
@@ -92,9 +92,10 @@ final class RefusalStore implements AutoCloseable {
     }
 
     static boolean isDamage(Exception failure) {
-        return DamageException.isDamage(failure) || (failure instanceof RocksDBException rocks
-                && rocks.getStatus() != null
-                && rocks.getStatus().getCode() == Status.Code.Corruption);
+        return DamageException.isDamage(failure)
+                || (failure instanceof RocksDBException rocks
+                        && rocks.getStatus() != null
+                        && rocks.getStatus().getCode() == Status.Code.Corruption);
     }
 
     /** Some of a damaged store's events may be nowhere else, so it is kept under another name. */

@@ -1,5 +1,6 @@
 package dev.switchyard.server.ingest.refused;
 
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Verdict;
@@ -16,15 +17,19 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Keeps the events that this node refuses, here and on two other nodes. Trouble with that never changes a verdict. */
+/** Keeps the events that this node refuses, here and on two other nodes. */
 public final class Refusals implements AutoCloseable {
     private static final long MAX_LIST_BYTES = 512L << 20;
     private static final long MAX_WRITE_WAIT_MS = 200;
     private static final long MAX_COPY_WAIT_MS = 1_000;
+    /** Longer, since a late event gets no verdict without a copy. */
+    private static final long MAX_LATE_COPY_WAIT_MS = 2_500;
+
     private static final long LOOK_MS = 200;
 
     private final String self;
@@ -84,7 +89,7 @@ public final class Refusals implements AutoCloseable {
         long nowS = link.timeline().timeS();
         RefusalBatch.Builder batch = begin(RefusalList.INVALID_OR_EARLY);
         events.forEach(event -> batch.add(Refusal.of(self, nowS, event)));
-        return keep(batch);
+        return keep(batch).thenApply(copied -> null);
     }
 
     /** @param loop for keeping the lists on three nodes */
@@ -99,13 +104,23 @@ public final class Refusals implements AutoCloseable {
         peerPort.register(IngestProtocol.COPY_REFUSALS, request -> takeCopy(RefusalBatch.decode(request)));
         peerPort.register(IngestProtocol.LIST_REFUSALS, request -> {
             RefusalQuery query = RefusalQuery.decode(request);
-            return keeper(query.list()).read(query).thenApply(RefusalPage::encode);
+            return keeper(query.list())
+                    .read(query)
+                    .thenApply(page -> page.awaiting(awaitedKeepers()).encode());
         });
     }
 
     /** The members that may have refusals which belong on this node, and which it has yet to fetch. */
     public List<String> awaited() {
         return refiller.awaited();
+    }
+
+    private List<String> awaitedKeepers() {
+        Set<String> awaited = Set.copyOf(awaited());
+        return link.keepers().stream()
+                .map(Member::name)
+                .filter(awaited::contains)
+                .toList();
     }
 
     public RefusalListing listing() {
@@ -134,8 +149,22 @@ public final class Refusals implements AutoCloseable {
                         .add(new Refusal(self, verdicts.loggedAtS(), verdicts.codes()[index], detail, false, record));
             }
         }
-        return CompletableFuture.allOf(batches.values().stream().map(this::keep).toArray(CompletableFuture<?>[]::new))
-                .thenApply(kept -> verdicts);
+        CompletableFuture<Verdicts> kept = CompletableFuture.completedFuture(verdicts);
+        for (Map.Entry<RefusalList, RefusalBatch.Builder> batch : batches.entrySet()) {
+            kept = kept.thenCombine(
+                    keep(batch.getValue()),
+                    (soFar, copied) -> copied || batch.getKey() != RefusalList.LATE ? soFar : withoutLate(soFar));
+        }
+        return kept;
+    }
+
+    /** A sender drops a refused event, so this node would have the only record of usage that can still be billed. */
+    private static Verdicts withoutLate(Verdicts verdicts) {
+        byte[] codes = verdicts.codes().clone();
+        for (int index = 0; index < codes.length; index++) {
+            codes[index] = verdicts.get(index) == Verdict.TOO_LATE ? Verdict.UNKNOWN.code() : codes[index];
+        }
+        return new Verdicts(verdicts.outcome(), verdicts.loggedAtS(), codes, verdicts.details());
     }
 
     private static boolean hasRefusal(byte[] codes) {
@@ -151,23 +180,22 @@ public final class Refusals implements AutoCloseable {
         return new RefusalBatch.Builder(list, keeper(list).room());
     }
 
-    private CompletableFuture<Void> keep(RefusalBatch.Builder gathered) {
+    private CompletableFuture<Boolean> keep(RefusalBatch.Builder gathered) {
         RefusalBatch batch = gathered.build();
-        RefusalKeeper keeper = keeper(batch.list());
-        keeper.skip(gathered.skipped);
-        if (gathered.taken == 0) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return keep(batch, gathered.taken);
+        keeper(batch.list()).skip(gathered.skipped);
+        return gathered.taken == 0 ? CompletableFuture.completedFuture(true) : keep(batch, gathered.taken);
     }
 
-    private CompletableFuture<Void> keep(RefusalBatch batch, int own) {
-        return CompletableFuture.allOf(
-                keeper(batch.list())
-                        .add(batch, own)
-                        .exceptionally(counted -> null)
-                        .completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS),
-                copier.copy(batch).completeOnTimeout(null, MAX_COPY_WAIT_MS, TimeUnit.MILLISECONDS));
+    /** Completes with false if no other node has answered for the batch. */
+    private CompletableFuture<Boolean> keep(RefusalBatch batch, int own) {
+        long waitMs = batch.list() == RefusalList.LATE ? MAX_LATE_COPY_WAIT_MS : MAX_COPY_WAIT_MS;
+        return keeper(batch.list())
+                .add(batch, own)
+                .exceptionally(counted -> null)
+                .completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS)
+                .thenCombine(
+                        copier.copy(batch).completeOnTimeout(false, waitMs, TimeUnit.MILLISECONDS),
+                        (written, copied) -> copied);
     }
 
     private CompletableFuture<Bytes> takeCopy(RefusalBatch batch) {
