@@ -17,6 +17,7 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.node.MemorySealedStore;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +119,8 @@ class AdjustmentBookTest {
 
     private static List<AdjustmentSlice> restated(long seenPosition, RowTable before, RowTable after) {
         List<AdjustmentBlock> blocks = AdjustmentBlock.restated(HOUR, "v2", before, after);
-        return AdjustmentSlice.cut(AdjustmentSlice.Basis.restating(seenPosition), 7, blocks, Bytes.EMPTY, WHOLE);
+        return AdjustmentSlice.cut(
+                AdjustmentSlice.Basis.restating(seenPosition, Map.of()), 7, blocks, Bytes.EMPTY, WHOLE);
     }
 
     private static RowTable row(String tenant, Aggregate aggregate, long value) {

@@ -1,5 +1,7 @@
 package dev.switchyard.worker;
 
+import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The records that travel in a {@link Pipe}. None is JSON, because loading a mapper would be most of a worker's start. */
 public final class WorkerMessages {
     /** Of all messages. The files under a running node can be replaced by another release's. */
-    private static final int FORMAT = 6;
+    private static final int FORMAT = 7;
 
     /** The jar is null for the stock job. */
     public record Setup(
@@ -73,9 +75,9 @@ public final class WorkerMessages {
             out.putBoolean(audit != null);
             if (audit != null) {
                 out.putVarint(audit.window().sizeS()).putSigned(audit.window().startS());
-                out.putBytes(Bytes.of(audit.buckets().toBytes())).putVarint(audit.backfilledThrough());
+                audit.backfilled().write(out.putBytes(Bytes.of(audit.buckets().toBytes())));
             }
-            return out.putRaw(from.encode()).bytes();
+            return task.events().write(out).putRaw(from.encode()).bytes();
         }
 
         static Lane.Role roleOf(Bytes body) {
@@ -85,7 +87,12 @@ public final class WorkerMessages {
         static Open decode(Bytes body) {
             Decoder in = new Decoder(body);
             Task task = new Task(
-                    Lane.read(in), in.getInt(), in.getSigned(), in.getFixed(), in.getBoolean() ? getScope(in) : null);
+                    Lane.read(in),
+                    in.getInt(),
+                    in.getSigned(),
+                    in.getFixed(),
+                    in.getBoolean() ? getScope(in) : null,
+                    EventRange.read(in));
             return new Open(task, Checkpoint.decode(in.getRest()));
         }
 
@@ -93,7 +100,7 @@ public final class WorkerMessages {
             return new Task.Scope(
                     new Window(in.getVarint(), in.getSigned()),
                     BucketSet.fromBytes(in.getBytes().copy()),
-                    in.getVarint());
+                    BackfillCursor.read(in));
         }
     }
 

@@ -19,11 +19,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adjustments as they are stored: those of one window and bucket that were made together. They have consecutive
@@ -95,9 +99,13 @@ public record AdjustmentBlock(
 
     private static AdjustmentBlock of(
             Window window, int bucket, boolean restated, String version, Bytes rows, Bytes members) {
+        return new AdjustmentBlock(0, sizeOf(rows), 0, window, bucket, restated, version, rows, members);
+    }
+
+    private static int sizeOf(Bytes rows) {
         int[] size = {0};
         fold(rows, row -> size[0]++);
-        return new AdjustmentBlock(0, size[0], 0, window, bucket, restated, version, rows, members);
+        return size[0];
     }
 
     private static void fold(Bytes rows, Consumer<Row> out) {
@@ -114,16 +122,6 @@ public record AdjustmentBlock(
 
     public long lastPosition() {
         return position + size - 1;
-    }
-
-    /** If not, it may as well be added after its window has been merged with others. */
-    public boolean replacesAny() {
-        for (RowReader row = new RowReader(rows); row.next(); ) {
-            if (row.state().replaces()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Whether it gives the same result before a backfill as after it. */
@@ -150,11 +148,39 @@ public record AdjustmentBlock(
                 && Arrays.equals(rows.copy(), other.rows.copy());
     }
 
-    public List<Adjustment> adjustments() {
-        Map<RowName, Adjustment.State> states = statesOf(rows, restated ? members : rows);
-        List<Adjustment> found = new ArrayList<>();
-        fold(rows, row -> found.add(adjustment(position + found.size(), row, states)));
-        return found;
+    /**
+     * The first few after a position. As objects they take many times their bytes, so no others are made.
+     *
+     * @param tenant null for all
+     * @param mostBytes it lists no more once those so far take this much of the block
+     */
+    public List<Adjustment> adjustments(long afterPosition, @Nullable String tenant, int limit, int mostBytes) {
+        Map<Long, Row> chosen = new LinkedHashMap<>();
+        long[] next = {position};
+        RowFolder folder = new RowFolder(row -> {
+            long at = next[0]++;
+            if (at > afterPosition && chosen.size() < limit && (tenant == null || tenant.equals(row.tenant()))) {
+                chosen.put(at, row);
+            }
+        });
+        RowReader row = new RowReader(rows);
+        int startOffset = rows.offset();
+        boolean full = false;
+        while (!full && row.next()) {
+            folder.add(row);
+            startOffset = chosen.isEmpty() ? row.end() : startOffset;
+            full = chosen.size() == limit || row.end() - startOffset >= mostBytes;
+        }
+        if (!full) { // Otherwise a distinct meter may lack members yet.
+            folder.flush();
+        }
+        Set<RowName> names = chosen.values().stream()
+                .map(each -> RowName.of(each, Objects.requireNonNullElse(each.aggregate(), Aggregate.SUM)))
+                .collect(Collectors.toSet());
+        Map<RowName, Adjustment.State> states = statesOf(names, rows, restated ? members : rows);
+        return chosen.entrySet().stream()
+                .map(each -> adjustment(each.getKey(), each.getValue(), states))
+                .toList();
     }
 
     private Adjustment adjustment(long at, Row row, Map<RowName, Adjustment.State> states) {
@@ -184,10 +210,10 @@ public record AdjustmentBlock(
                 state);
     }
 
-    private static Map<RowName, Adjustment.State> statesOf(Bytes rows, Bytes members) {
+    private static Map<RowName, Adjustment.State> statesOf(Set<RowName> wanted, Bytes rows, Bytes members) {
         Map<RowName, Adjustment.State> states = new HashMap<>();
         for (RowReader row = new RowReader(rows); row.next(); ) {
-            if (row.aggregate() == Aggregate.LATEST && !row.sum().isAbsent()) {
+            if (row.aggregate() == Aggregate.LATEST && !row.sum().isAbsent() && wanted.contains(RowName.of(row))) {
                 states.put(
                         RowName.of(row),
                         new Adjustment.State(
@@ -197,7 +223,7 @@ public record AdjustmentBlock(
         Map<RowName, List<String>> names = new HashMap<>();
         for (RowReader row = new RowReader(members); row.next(); ) {
             String member = row.aggregate() == Aggregate.DISTINCT ? row.key().member() : null;
-            if (member != null) {
+            if (member != null && wanted.contains(RowName.of(row))) {
                 names.computeIfAbsent(RowName.of(row), added -> new ArrayList<>())
                         .add(member);
             }
@@ -209,7 +235,8 @@ public record AdjustmentBlock(
 
     /** Throws {@link MalformedException} unless its rows are readable, in its bucket, and as many as it says. */
     public void check() {
-        boolean sound = size > 0 && adjustments().size() == size;
+        boolean sound = size > 0 && sizeOf(rows) == size;
+        fold(members, row -> {});
         for (RowReader row = new RowReader(rows); sound && row.next(); ) {
             sound = row.bucket() == bucket;
         }

@@ -22,12 +22,11 @@ public final class AdjustmentBook {
     /** @param leastPosition new positions lie above it */
     public void take(AdjustmentSlice slice, long timeS, long leastPosition) {
         AdjustmentSlice.Basis basis = slice.basis();
-        if (new RestatedSpans(store).take(basis)) {
+        if (new RestatedSpans(store).take(basis) || new Restaters(store).take(basis)) {
             return;
         }
         boolean restating = basis.partition() == AdjustmentSlice.Basis.RESTATING;
-        // A list begins at its sender's oldest unrecorded entry, so one that begins after the cursor leaves no gap.
-        if (!restating && basis.from() <= cursor(basis.partition())) {
+        if (!restating && !basis.follows(view().standing(basis.partition()))) {
             return;
         }
         Bytes list = assemble(slice);
@@ -40,7 +39,10 @@ public final class AdjustmentBook {
             }
         }
         if (!restating) {
-            store.put(AdjustmentKeys.cursor(basis.partition()), AdjustmentKeys.value(basis.through()));
+            BackfillCursor moved = view().cursor(basis.partition()).after(basis);
+            store.put(
+                    AdjustmentKeys.cursor(basis.partition()),
+                    moved.write(new Encoder()).bytes());
         }
         if (!slice.finding().isEmpty()) {
             store.put(AdjustmentKeys.FINDING, slice.finding());
@@ -63,16 +65,22 @@ public final class AdjustmentBook {
         if (slice.number() == 0) {
             return slice.bytes();
         }
-        List<Bytes> earlier = new ArrayList<>();
-        store.scan(AdjustmentKeys.staged(partition, slice.attempt(), 0), key, earlier::add);
-        if (earlier.size() != slice.number()) {
+        // They are read twice, so that the list is in memory once. Release 0.3 logged some of 16 MiB for each window
+        // size.
+        byte[] first = AdjustmentKeys.staged(partition, slice.attempt(), 0);
+        List<Integer> lengths = new ArrayList<>();
+        store.scan(first, key, earlier -> lengths.add(earlier.length()));
+        if (lengths.size() != slice.number()) {
             return Bytes.EMPTY;
         }
+        Encoder list = new Encoder(lengths.stream().reduce(slice.bytes().length(), Integer::sum));
+        store.scan(first, key, earlier -> {
+            list.putRaw(earlier);
+            return true;
+        });
         store.delete(
                 AdjustmentKeys.staged(partition, Long.MIN_VALUE, 0),
                 AdjustmentKeys.staged(partition + 1, Long.MIN_VALUE, 0));
-        Encoder list = new Encoder();
-        earlier.forEach(list::putRaw);
         return list.putRaw(slice.bytes()).bytes();
     }
 
@@ -86,7 +94,9 @@ public final class AdjustmentBook {
     public void put(AdjustmentBlock block) {
         newest = block.lastPosition();
         Bytes position = AdjustmentKeys.value(newest);
-        store.put(AdjustmentKeys.block(newest), block.write(new Encoder()).bytes());
+        store.put(
+                AdjustmentKeys.block(newest),
+                block.write(new Encoder(block.bytes() + 256)).bytes());
         store.put(AdjustmentKeys.inBucket(block.bucket(), newest), position);
         store.put(AdjustmentKeys.inWindow(block.window(), block.bucket(), newest), position);
         store.put(AdjustmentKeys.NEWEST, position);
@@ -94,7 +104,7 @@ public final class AdjustmentBook {
 
     /** The serial of the partition's last entry whose backfills are recorded; 0 if none is. */
     public long cursor(int partition) {
-        return AdjustmentKeys.number(store.get(AdjustmentKeys.cursor(partition)));
+        return view().cursor(partition).serial();
     }
 
     public AdjustmentView view() {

@@ -10,10 +10,11 @@ import java.nio.ByteBuffer;
 final class AdjustmentKeys {
     static final byte[] NEWEST = key('N');
     static final byte[] FINDING = key('F');
+    static final byte[] RESTATERS = key('V');
 
     private AdjustmentKeys() {}
 
-    /** Holds the serial of the partition's last entry whose backfills are recorded. */
+    /** Holds a {@link BackfillCursor}. */
     static byte[] cursor(int partition) {
         return key('C', partition);
     }

@@ -1,10 +1,15 @@
 package dev.switchyard.core.adjustment;
 
+import dev.switchyard.core.block.EventRange;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Some bytes of a list of {@link AdjustmentBlock}s on their way into the ledger, which takes the list whole or not at all.
@@ -16,19 +21,43 @@ import java.util.List;
 public record AdjustmentSlice(Basis basis, long attempt, int number, boolean last, Bytes bytes, Bytes finding) {
     public static final int MAX_BYTES = 512 * 1024;
 
+    private static final int LAST = 1;
+    /** The rest of its basis follows. Releases up to 0.3 wrote no more than its first three parts. */
+    private static final int WHOLE_BASIS = 2;
+
     /**
      * What the list was computed from, which is how the ledger knows a repeat.
      *
      * @param partition whose backfills they are; {@link #RESTATING} for restated windows
      * @param from the serial of the first of those entries; or the newest position that restating took into account
      * @param through the serial of the last
+     * @param events which of their events; fewer than all only of a single entry
+     * @param restatements how many there had been, since they decide who computes a backfill
+     * @param builds by version, the build that computed the rows
      */
-    public record Basis(int partition, long from, long through) {
+    public record Basis(
+            int partition, long from, long through, EventRange events, long restatements, Map<String, String> builds) {
         static final int RESTATING = -1;
 
-        public static Basis restating(long seenPosition) {
-            return new Basis(RESTATING, seenPosition, 0);
+        public Basis(int partition, long from, long through) {
+            this(partition, from, through, EventRange.ALL, 0, Map.of());
         }
+
+        public static Basis restating(long seenPosition, Map<String, String> builds) {
+            return new Basis(RESTATING, seenPosition, 0, EventRange.ALL, 0, builds);
+        }
+
+        /** A list begins at its sender's oldest unrecorded entry, so one that begins after the cursor leaves no gap. */
+        public boolean follows(BackfillStanding standing) {
+            return from > standing.cursor().serial()
+                    && events.from() == standing.cursor().firstEventOf(from)
+                    && restatements == standing.restatements();
+        }
+    }
+
+    /** It only marks something, or asks how a log stands. */
+    public static AdjustmentSlice empty(Basis basis) {
+        return new AdjustmentSlice(basis, 0, 0, true, Bytes.EMPTY, Bytes.EMPTY);
     }
 
     /** At least one, as an empty list still moves a partition's cursor. */
@@ -46,11 +75,31 @@ public record AdjustmentSlice(Basis basis, long attempt, int number, boolean las
 
     public void write(Encoder out) {
         out.putSigned(basis.partition).putVarint(basis.from).putVarint(basis.through);
-        out.putFixed(attempt).putVarint(number).putBoolean(last).putBytes(bytes).putBytes(finding);
+        out.putFixed(attempt).putVarint(number).putByte(WHOLE_BASIS | (last ? LAST : 0));
+        basis.events.write(out).putVarint(basis.restatements);
+        out.putList(
+                new TreeMap<>(basis.builds).entrySet(),
+                each -> out.putString(each.getKey()).putString(each.getValue()));
+        out.putBytes(bytes).putBytes(finding);
     }
 
     public static AdjustmentSlice read(Decoder in) {
         Basis basis = new Basis((int) in.getSigned(), in.getVarint(), in.getVarint());
-        return new AdjustmentSlice(basis, in.getFixed(), in.getInt(), in.getBoolean(), in.getBytes(), in.getBytes());
+        long attempt = in.getFixed();
+        int number = in.getInt();
+        int flags = in.getByte();
+        if (flags > (WHOLE_BASIS | LAST)) {
+            throw new MalformedException("some adjustments have a format that this release does not know");
+        }
+        if ((flags & WHOLE_BASIS) != 0) {
+            basis = new Basis(
+                    basis.partition, basis.from, basis.through, EventRange.read(in), in.getVarint(), builds(in));
+        }
+        return new AdjustmentSlice(basis, attempt, number, (flags & LAST) != 0, in.getBytes(), in.getBytes());
+    }
+
+    private static Map<String, String> builds(Decoder in) {
+        return in.getList(each -> Map.entry(each.getString(), each.getString())).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 }

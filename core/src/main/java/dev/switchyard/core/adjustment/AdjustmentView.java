@@ -11,13 +11,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The adjustments up to one position. It never changes, and any thread may read it. */
 public record AdjustmentView(SortedStore store, long newest) {
-    private static final int PAGE_BYTES = 2 << 20;
+    static final int PAGE_BYTES = 2 << 20;
 
     /** @param next the position to ask after for the next page */
     public record Page(List<Adjustment> adjustments, long next) {}
 
     public AdjustmentView through(long position) {
         return new AdjustmentView(store, Math.min(newest, position));
+    }
+
+    /** As the store has it now, so only for the ledger's thread. */
+    public BackfillCursor cursor(int partition) {
+        return BackfillCursor.decode(store.get(AdjustmentKeys.cursor(partition)));
+    }
+
+    /** Likewise. */
+    public BackfillStanding standing(int partition) {
+        return new BackfillStanding(cursor(partition), new Restaters(store).all());
     }
 
     /** A null tenant means all. The page may hold fewer than the limit, and is empty only if there are no more. */
@@ -27,10 +37,7 @@ public record AdjustmentView(SortedStore store, long newest) {
         BooleanSupplier hasRoom = () -> found.size() < limit && bytes[0] < PAGE_BYTES;
         visit(afterPosition, tenant, block -> {
             int before = found.size();
-            block.adjustments().stream()
-                    .filter(each -> each.position() > afterPosition && (tenant == null || tenant.equals(each.tenant())))
-                    .limit(limit - before)
-                    .forEach(found::add);
+            found.addAll(block.adjustments(afterPosition, tenant, limit - before, PAGE_BYTES));
             bytes[0] += found.size() > before ? block.bytes() : 0;
             return hasRoom.getAsBoolean();
         });
@@ -81,11 +88,15 @@ public record AdjustmentView(SortedStore store, long newest) {
         return found;
     }
 
-    /** Shows the visitor one bucket's blocks in the windows from the first until a time, by window and then by position. */
-    public void visit(Window first, long untilS, int bucket, Predicate<AdjustmentBlock> visitor) {
+    /**
+     * Shows the visitor one bucket's blocks in the windows from the first until a time, by window and then by position.
+     *
+     * @param afterPosition for the first window
+     */
+    void visit(Window first, long afterPosition, long untilS, int bucket, Predicate<AdjustmentBlock> visitor) {
         if (newest > 0 && first.startS() < untilS) {
             visitListed(
-                    AdjustmentKeys.inWindow(first, bucket, 0),
+                    AdjustmentKeys.inWindow(first, bucket, afterPosition + 1),
                     AdjustmentKeys.inWindow(new Window(first.sizeS(), untilS), bucket, 0),
                     visitor);
         }

@@ -48,7 +48,6 @@ public record RestatedSpans(SortedStore store) {
     }
 
     private static AdjustmentSlice mark(int kind, long fromS, long untilS) {
-        return new AdjustmentSlice(
-                new AdjustmentSlice.Basis(kind, fromS, untilS), 0, 0, true, Bytes.EMPTY, Bytes.EMPTY);
+        return AdjustmentSlice.empty(new AdjustmentSlice.Basis(kind, fromS, untilS));
     }
 }

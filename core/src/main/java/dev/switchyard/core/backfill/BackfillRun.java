@@ -4,6 +4,7 @@ import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Task;
@@ -17,10 +18,18 @@ import java.util.List;
  * which they are in time, so a worker needs to know nothing of backfill.
  *
  * @param version whose build runs
+ * @param mostRowBytes past this its rows are not wanted, and its events are computed in parts
  */
-public record BackfillRun(String version, Task task, Checkpoint from, List<Bytes> entries) {
-    /** What a run's rows may add up to. */
-    public static final int MAX_ROW_BYTES = 16 << 20;
+public record BackfillRun(String version, Task task, Checkpoint from, List<Bytes> entries, long mostRowBytes) {
+    /** What a step's rows may add up to. It holds them several times for each window size. */
+    public static final int MAX_ROW_BYTES = 1 << 20;
+
+    /** One event cannot be divided. The stock job makes at most 400 KB of one. */
+    public static final int MAX_BYTES_OF_ONE_EVENT = 16 << 20;
+
+    static long rowBytes(List<Commit> chunks) {
+        return chunks.stream().mapToLong(Commit::bytes).sum();
+    }
 
     /**
      * The entries have the indexes from 0 on, and the last one brings the only commit.
@@ -28,7 +37,13 @@ public record BackfillRun(String version, Task task, Checkpoint from, List<Bytes
      * @param latestS the windows of all the events have opened by then
      */
     static BackfillRun of(
-            String version, Task task, Routing routing, List<EventBlock> blocks, long latestS, Settings settings) {
+            String version,
+            Task task,
+            Routing routing,
+            List<EventBlock> blocks,
+            long latestS,
+            Settings settings,
+            long mostRowBytes) {
         Advance flush = new Advance(
                 0, routing.newestNumber(), List.of(), new long[] {Math.max(0, latestS) + settings.flushS()});
         List<Bytes> entries = new ArrayList<>();
@@ -37,6 +52,7 @@ public record BackfillRun(String version, Task task, Checkpoint from, List<Bytes
             entries.add(new PartitionEntry.Batch(-1, entries.size(), 0, 0, advance, List.of(), block, Backfill.NONE)
                     .encode());
         }
-        return new BackfillRun(version, task, new Checkpoint(-1, -1, 0, 0, 0, routing, List.of()), entries);
+        return new BackfillRun(
+                version, task, new Checkpoint(-1, -1, 0, 0, 0, routing, List.of()), entries, mostRowBytes);
     }
 }

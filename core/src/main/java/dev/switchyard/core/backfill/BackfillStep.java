@@ -1,8 +1,10 @@
 package dev.switchyard.core.backfill;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
@@ -50,6 +52,9 @@ final class BackfillStep {
     private final Settings settings;
     private final Routing routing;
     private final List<EventBlock> blocks;
+    private final EventRange events;
+    private final BackfillStanding standing;
+    private final Map<String, String> builds = new TreeMap<>();
     private final Map<Owned, Billing> billings = new LinkedHashMap<>();
     private final Map<Part, Map<Window, RowTable>> rows = new LinkedHashMap<>();
     private final long newestEpoch;
@@ -58,12 +63,21 @@ final class BackfillStep {
     /**
      * @param routing every epoch, up to the log time of these events' acceptance
      * @param deployed the versions that are not retired
+     * @param events which of each block's
      */
-    BackfillStep(Settings settings, Routing routing, Set<String> deployed, List<EventBlock> blocks) {
+    BackfillStep(
+            Settings settings,
+            Routing routing,
+            Set<String> deployed,
+            BackfillStanding standing,
+            List<EventBlock> blocks,
+            EventRange events) {
+        this.events = events;
+        this.standing = standing;
         this.settings = settings;
         this.blocks = blocks;
         newestEpoch = routing.newestNumber();
-        Map<Window, BitSet> touched = touchedBy(blocks, settings);
+        Map<Window, BitSet> touched = touched();
         this.routing = neededOf(routing, touched.keySet());
         touched.forEach((window, buckets) -> routing.at(window.startS())
                 .owners()
@@ -74,10 +88,10 @@ final class BackfillStep {
                 }));
     }
 
-    private static Map<Window, BitSet> touchedBy(List<EventBlock> blocks, Settings settings) {
+    private Map<Window, BitSet> touched() {
         Map<Window, BitSet> touched = new TreeMap<>();
         for (EventBlock block : blocks) {
-            for (BlockReader event = BlockReader.alone(block); event.next(); ) {
+            for (BlockReader event = events.of(BlockReader.alone(block)); event.next(); ) {
                 long timeS = Math.floorDiv(event.timeNanos(), EventFormat.NANOS_PER_SECOND);
                 int bucket = event.seriesNames().buckets()[event.series()];
                 for (long sizeS : settings.windowsS()) {
@@ -99,8 +113,10 @@ final class BackfillStep {
     }
 
     private void plan(Owned owned, Routing all, Set<String> deployed) {
-        String biller = deployed.contains(owned.owner) ? owned.owner : baseOf(all, deployed);
-        GuardTerms guard = all.guardOf(owned.window.startS());
+        String restater = standing.restaterOf(owned.window);
+        String wanted = restater == null ? owned.owner : restater;
+        String biller = deployed.contains(wanted) ? wanted : baseOf(all, deployed);
+        GuardTerms guard = restater == null ? all.guardOf(owned.window.startS()) : null;
         rows.putIfAbsent(new Part(owned.owner, biller), new HashMap<>());
         if (guard != null
                 && guard.candidate().equals(biller)
@@ -127,17 +143,28 @@ final class BackfillStep {
         return List.copyOf(rows.keySet());
     }
 
-    BackfillRun run(Part part, int partition, long attempt) {
-        Task task = new Task(Lane.owner(part.owner), partition, 0, attempt, null);
+    BackfillRun run(Part part, int partition, long attempt, long mostRowBytes) {
+        Task task = new Task(Lane.owner(part.owner), partition, 0, attempt, null, events);
         long latestS = billings.keySet().stream()
                 .mapToLong(owned -> owned.window.startS())
                 .max()
                 .orElse(0);
-        return BackfillRun.of(part.version, task, routing, blocks, latestS, settings);
+        return BackfillRun.of(part.version, task, routing, blocks, latestS, settings, mostRowBytes);
+    }
+
+    void add(Part part, Commit chunk) {
+        // A patch may come between two parts, and the older build is the one that the ledger must judge.
+        builds.putIfAbsent(part.version, chunk.build());
+        chunk.blocks().forEach(block -> add(part, block));
+    }
+
+    /** By version, the build that computed its rows. */
+    Map<String, String> builds() {
+        return builds;
     }
 
     /** Gives each row to the windows in which the part's owner has its bucket. */
-    void add(Part part, Commit.Block computed) {
+    private void add(Part part, Commit.Block computed) {
         Map<Window, RowTable> tables = Objects.requireNonNull(rows.get(part));
         for (long sizeS : settings.windowsS()) {
             Window window = Window.containing(sizeS, computed.windowStartS());

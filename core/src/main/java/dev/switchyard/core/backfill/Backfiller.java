@@ -2,7 +2,11 @@ package dev.switchyard.core.backfill;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
@@ -14,14 +18,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * Takes one partition's backfilled events from its log to the ledger, oldest first and a step at a time, while its
- * replica leads. Any step may be lost or repeated: the ledger takes each entry's adjustments once.
+ * replica leads. Any step may be lost or repeated: the ledger takes each event's adjustments once. A step has some
+ * whole entries, or a part of one whose rows are too many.
  */
 public final class Backfiller {
     private static final int STEP_BYTES = 256 * 1024;
+    private static final int MOST_EVENTS = 1 << 20;
     private static final long RETRY_MS = 1_000;
 
     /** Each call ends in exactly one of its two callbacks, later and on the thread that polls. */
@@ -36,32 +41,42 @@ public final class Backfiller {
 
         void read(long index, Consumer<Bytes> entry, Runnable failed);
 
-        void compute(BackfillRun run, Consumer<List<Commit.Block>> rows, Runnable failed);
+        /** It may stop, and give the chunks so far, once their {@link Commit#bytes} are over the run's limit. */
+        void compute(BackfillRun run, Consumer<List<Commit>> chunks, Runnable failed);
 
-        /** The answer is the partition's cursor afterwards. */
-        void offer(AdjustmentSlice slice, LongConsumer cursor, Runnable failed);
+        /** The answer is how the partition stands afterwards. */
+        void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed);
 
-        /** The ledger has the adjustments of every entry up to this serial. */
+        /** A step is over, and the ledger has the adjustments of every entry up to this serial. */
         void recorded(long serial);
+    }
+
+    /** In bytes: what one offer holds, and the rows of a step with several events. */
+    public record Limits(int slice, int rows) {
+        public static final Limits USUAL = new Limits(AdjustmentSlice.MAX_BYTES, BackfillRun.MAX_ROW_BYTES);
     }
 
     private record Waiting(long serial, long index) {}
 
+    /** The entries of a step, and how many events it takes from them. */
+    private record Share(long from, long through, EventRange range, int events) {}
+
     private final Settings settings;
     private final int partition;
-    private final int sliceBytes;
+    private final Limits limits;
     private final Host host;
 
-    private long cursor;
+    private BackfillStanding standing = BackfillStanding.START;
+    private int mostEvents = MOST_EVENTS;
     private boolean busy;
     private boolean hasFailed;
     private boolean resting;
     private long restUntilMs;
 
-    public Backfiller(Settings settings, int partition, int sliceBytes, Host host) {
+    public Backfiller(Settings settings, int partition, Limits limits, Host host) {
         this.settings = settings;
         this.partition = partition;
-        this.sliceBytes = sliceBytes;
+        this.limits = limits;
         this.host = host;
     }
 
@@ -74,15 +89,20 @@ public final class Backfiller {
             resting = false;
             restUntilMs = nowMs + RETRY_MS;
         }
-        List<Waiting> waiting = state.unrecordedBackfills().tailMap(cursor, false).entrySet().stream()
-                .map(each -> new Waiting(each.getKey(), each.getValue()))
-                .toList();
+        List<Waiting> waiting =
+                state.unrecordedBackfills().tailMap(standing.cursor().serial(), false).entrySet().stream()
+                        .map(each -> new Waiting(each.getKey(), each.getValue()))
+                        .toList();
         // A node's copy of the timeline can be behind the log of a partition that it has just taken over.
         boolean knowsOwners = host.timeline().timeS() >= state.timeS();
         if (!waiting.isEmpty() && knowsOwners && (!hasFailed || nowMs >= restUntilMs)) {
             busy = true;
             // One entry alone, so that an event on which the job fails holds up only those after it.
-            read(hasFailed ? waiting.subList(0, 1) : waiting, new ArrayList<>());
+            read(
+                    hasFailed || standing.cursor().firstEventOf(waiting.get(0).serial) > 0
+                            ? waiting.subList(0, 1)
+                            : waiting,
+                    new ArrayList<>());
         }
     }
 
@@ -100,40 +120,94 @@ public final class Backfiller {
                     },
                     this::fail);
         } else {
-            BackfillStep step = new BackfillStep(settings, host.timeline().routing(), host.deployed(), blocks);
-            AdjustmentSlice.Basis basis =
-                    new AdjustmentSlice.Basis(partition, entries.get(0).serial, entries.get(blocks.size() - 1).serial);
-            compute(step, step.parts().iterator(), basis);
+            begin(entries, blocks);
         }
     }
 
-    private void compute(BackfillStep step, Iterator<BackfillStep.Part> parts, AdjustmentSlice.Basis basis) {
-        if (parts.hasNext()) {
-            BackfillStep.Part part = parts.next();
-            host.compute(
-                    step.run(part, partition, host.newAttempt()),
-                    rows -> {
-                        rows.forEach(block -> step.add(part, block));
-                        compute(step, parts, basis);
-                    },
-                    this::fail);
-        } else {
-            List<AdjustmentBlock> adjustments = step.finish();
-            offer(AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, step.finding(), sliceBytes)
-                    .iterator());
+    private void begin(List<Waiting> entries, List<EventBlock> blocks) {
+        long from = entries.get(0).serial;
+        int firstEvent = standing.cursor().firstEventOf(from);
+        int events = countOf(blocks.get(0)) - firstEvent;
+        int taken = 1;
+        while (taken < blocks.size() && events + countOf(blocks.get(taken)) <= mostEvents) {
+            events += countOf(blocks.get(taken++));
         }
+        EventRange range =
+                new EventRange(firstEvent, events > mostEvents ? firstEvent + mostEvents : EventRange.ALL.until());
+        BackfillStep step = new BackfillStep(
+                settings, host.timeline().routing(), host.deployed(), standing, blocks.subList(0, taken), range);
+        Share share = new Share(from, entries.get(taken - 1).serial, range, Math.min(events, mostEvents));
+        compute(step, step.parts().iterator(), share, 0);
+    }
+
+    private static int countOf(EventBlock block) {
+        return new BlockReader(block, Dictionary.empty()).count();
+    }
+
+    /** @param mostBytes the rows of the largest part so far */
+    private void compute(BackfillStep step, Iterator<BackfillStep.Part> parts, Share share, long mostBytes) {
+        if (!parts.hasNext()) {
+            if (mostBytes < limits.rows / 2 && 2 * share.events > mostEvents) {
+                mostEvents = Math.min(MOST_EVENTS, 2 * mostEvents);
+            }
+            offer(step, share);
+            return;
+        }
+        BackfillStep.Part part = parts.next();
+        long limitBytes = share.events > 1 ? limits.rows : Long.MAX_VALUE;
+        host.compute(
+                step.run(part, partition, host.newAttempt(), limitBytes),
+                chunks -> {
+                    long bytes = BackfillRun.rowBytes(chunks);
+                    if (bytes > limitBytes) {
+                        halve(share);
+                        goOn();
+                    } else {
+                        chunks.forEach(chunk -> step.add(part, chunk));
+                        compute(step, parts, share, Math.max(mostBytes, bytes));
+                    }
+                },
+                () -> {
+                    halve(share); // The job may be too slow for so many.
+                    askStanding();
+                });
+    }
+
+    /** A new leader may be failing on events that are recorded, or that another version is now to compute. */
+    private void askStanding() {
+        host.offer(
+                AdjustmentSlice.empty(new AdjustmentSlice.Basis(partition, 0, 0)),
+                answer -> {
+                    if (answer.equals(standing)) {
+                        fail();
+                    } else {
+                        standing = answer;
+                        goOn();
+                    }
+                },
+                this::fail);
+    }
+
+    private void halve(Share tooLarge) {
+        mostEvents = Math.max(1, tooLarge.events / 2);
+    }
+
+    private void offer(BackfillStep step, Share share) {
+        AdjustmentSlice.Basis basis = new AdjustmentSlice.Basis(
+                partition, share.from, share.through, share.range, standing.restatements(), step.builds());
+        List<AdjustmentBlock> adjustments = step.finish();
+        offer(AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, step.finding(), limits.slice)
+                .iterator());
     }
 
     private void offer(Iterator<AdjustmentSlice> slices) {
         AdjustmentSlice slice = slices.next();
         host.offer(
                 slice,
-                recorded -> {
-                    if (recorded >= slice.basis().from()) {
-                        busy = false;
-                        hasFailed = false;
-                        cursor = recorded;
-                        host.recorded(recorded);
+                answer -> {
+                    standing = answer;
+                    if (!slice.basis().follows(answer)) {
+                        goOn();
                     } else if (slices.hasNext()) {
                         offer(slices);
                     } else {
@@ -141,6 +215,12 @@ public final class Backfiller {
                     }
                 },
                 this::fail);
+    }
+
+    private void goOn() {
+        busy = false;
+        hasFailed = false;
+        host.recorded(standing.cursor().serial());
     }
 
     private void fail() {

@@ -38,6 +38,8 @@ public final class BlockReader {
     private int @Nullable [] idStarts;
     private @Nullable RestReader rests;
 
+    private int first;
+    private int end;
     private int stretchStart;
     private int stretchEnd;
     private int at;
@@ -51,6 +53,7 @@ public final class BlockReader {
         this.names = names;
         Decoder in = new Decoder(block.events().isEmpty() ? NO_EVENTS : block.events());
         count = in.getInt();
+        end = count;
         series = new PackedNumbers(in, count);
         sources = new PackedNumbers(in, count);
         timeUnitNanos = in.getVarint();
@@ -91,11 +94,20 @@ public final class BlockReader {
 
     /** One more reader of the same block, for another thread. The dictionary must not grow while both read. */
     public BlockReader another() {
-        return new BlockReader(block, names);
+        return only(first, end);
+    }
+
+    /** Another reader, of only the events at these places of the block. */
+    public BlockReader only(int from, int until) {
+        BlockReader some = new BlockReader(block, names);
+        some.end = Math.min(count, until);
+        some.first = Math.min(some.end, from);
+        some.stretchEnd = some.first;
+        return some;
     }
 
     public int count() {
-        return count;
+        return end - first;
     }
 
     public boolean next() {
@@ -105,7 +117,7 @@ public final class BlockReader {
     /** Moves to the first event of the next stretch, and returns how many it has: 0 at the end. */
     public int nextStretch() {
         stretchStart = stretchEnd;
-        stretchEnd = Math.min(count, stretchStart + MAX_STRETCH);
+        stretchEnd = Math.min(end, stretchStart + MAX_STRETCH);
         at = stretchStart;
         return stretchEnd - stretchStart;
     }
@@ -117,10 +129,10 @@ public final class BlockReader {
 
     /** A bit for each of up to 64 events from this one of the stretch, set if its time is in the span. */
     public long within(int from, long startNanos, long endNanos) {
-        int first = stretchStart + from;
+        int start = stretchStart + from;
         long least = -Math.floorDiv(-startNanos, timeUnitNanos);
         long most = Math.floorDiv(endNanos - 1, timeUnitNanos);
-        return times.between(first, Math.min(Long.SIZE, stretchEnd - first), least, most);
+        return times.between(start, Math.min(Long.SIZE, stretchEnd - start), least, most);
     }
 
     /** Likewise if its tenant is in a set of buckets, which is given as words of bits. */

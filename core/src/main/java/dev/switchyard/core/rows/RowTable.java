@@ -130,6 +130,12 @@ public final class RowTable {
         return (int) slots[slotOf(hash, series.array(), series.offset(), series.length())] - 1;
     }
 
+    /** Whether it has a row of that one's series. */
+    public boolean hasSeriesOf(RowReader row) {
+        int hash = hash(row.array(), row.seriesOffset(), row.seriesLength());
+        return slots[slotOf(hash, row.array(), row.seriesOffset(), row.seriesLength())] != 0;
+    }
+
     private static int hash(byte[] series, int offset, int length) {
         return (int) HASH.hashBytesToLong(series, offset, length);
     }

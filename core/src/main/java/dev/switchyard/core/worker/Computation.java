@@ -104,7 +104,8 @@ public final class Computation implements LogReader.Listener {
     }
 
     @Override
-    public void events(BlockReader events, boolean wereParked) {
+    public void events(BlockReader all, boolean wereParked) {
+        BlockReader events = task.events().of(all);
         if (events.count() == 0) {
             return;
         }
@@ -142,8 +143,8 @@ public final class Computation implements LogReader.Listener {
     @Override
     public void backfilled(long serial, BlockReader event) {
         Task.Scope audit = task.audit();
-        if (audit != null && serial <= audit.backfilledThrough()) {
-            events(event, true);
+        if (audit != null && serial <= audit.backfilled().newest()) {
+            events(audit.backfilled().recordedOf(serial).of(event), true);
         }
     }
 

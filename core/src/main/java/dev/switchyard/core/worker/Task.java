@@ -1,5 +1,7 @@
 package dev.switchyard.core.worker;
 
+import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Window;
@@ -11,20 +13,26 @@ import org.jspecify.annotations.Nullable;
  * @param cursorS the ledger already has every commit through this tick
  * @param attempt differs from every other run's
  * @param audit if set, the run computes this instead of the lane's own share
+ * @param events which of each block's it computes; fewer than all only for a part of a backfill
  */
 public record Task(
         Lane lane,
         int partition,
         long cursorS,
         long attempt,
-        @Nullable Scope audit) {
+        @Nullable Scope audit,
+        EventRange events) {
+    public Task(Lane lane, int partition, long cursorS, long attempt, @Nullable Scope audit) {
+        this(lane, partition, cursorS, attempt, audit, EventRange.ALL);
+    }
+
     /**
      * @param window any span of whole smallest windows
-     * @param backfilledThrough the backfilled events of the entries up to this serial count too; 0 for none
+     * @param backfilled the backfilled events up to it count too
      */
-    public record Scope(Window window, BucketSet buckets, long backfilledThrough) {
+    public record Scope(Window window, BucketSet buckets, BackfillCursor backfilled) {
         public Scope(Window window, BucketSet buckets) {
-            this(window, buckets, 0);
+            this(window, buckets, BackfillCursor.START);
         }
 
         boolean holds(Window smallest) {

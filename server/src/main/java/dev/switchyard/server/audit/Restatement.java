@@ -2,7 +2,10 @@ package dev.switchyard.server.audit;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.RestatedSpans;
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -45,6 +48,7 @@ final class Restatement {
     private static final int SMALLEST_WINDOWS_AT_ONCE = 64;
     private static final int MAX_PASSES = 5;
     private static final int MAX_LISTED = 1000;
+    private static final int LEAST_ADJUSTMENT_BYTES = 24 << 20;
 
     /** The ledger stores them on its own thread, and windows wait meanwhile. */
     private static final int BLOCKS_AT_ONCE = 2000;
@@ -80,19 +84,10 @@ final class Restatement {
     RestateReport run() {
         try {
             check();
-            List<BucketSet> shares = List.of(BucketSet.ALL);
-            long stepS = Math.max(1, SMALLEST_WINDOWS_AT_ONCE * settings.smallestS() / settings.largestS())
-                    * settings.largestS();
-            for (long fromS = whole.startS(); fromS < whole.endS(); ) {
-                long untilS =
-                        Math.min(whole.endS(), Window.containing(stepS, fromS).endS());
-                Window span = new Window(untilS - fromS, fromS);
-                shares = shares.stream()
-                        .flatMap(buckets -> restateOrSplit(new Piece(span, buckets)).stream())
-                        .toList();
-                fromS = untilS;
-            }
+            List<BackfillCursor> before = adjustments.cut().join().cursors();
+            restateAll();
             if (!dryRun) {
+                takeOverBackfills(before);
                 adjustments
                         .offer(RestatedSpans.finishing(whole.startS(), whole.endS()))
                         .join();
@@ -105,6 +100,34 @@ final class Restatement {
                 .forEach(sizeS -> windows.put(
                         Durations.format(sizeS), within(whole, sizeS).count()));
         return new RestateReport(version, build.id(), dryRun, windows, count, listed);
+    }
+
+    private void restateAll() {
+        List<BucketSet> shares = List.of(BucketSet.ALL);
+        long stepS = Math.max(1, SMALLEST_WINDOWS_AT_ONCE * settings.smallestS() / settings.largestS())
+                * settings.largestS();
+        for (long fromS = whole.startS(); fromS < whole.endS(); ) {
+            long untilS = Math.min(whole.endS(), Window.containing(stepS, fromS).endS());
+            Window span = new Window(untilS - fromS, fromS);
+            shares = shares.stream()
+                    .flatMap(buckets -> restateOrSplit(new Piece(span, buckets)).stream())
+                    .toList();
+            fromS = untilS;
+        }
+    }
+
+    /**
+     * Has this version compute the span's later backfills. That comes last, so that a version which cannot compute the
+     * span takes nothing over. What the owners have computed meanwhile takes another pass.
+     */
+    private void takeOverBackfills(List<BackfillCursor> before) {
+        hasOffered = true;
+        adjustments
+                .offer(Restaters.mark(whole.startS(), whole.endS(), version, build.id()))
+                .join();
+        if (!adjustments.cut().join().cursors().equals(before)) {
+            restateAll();
+        }
     }
 
     private Problem explained(Throwable failure) {
@@ -254,13 +277,23 @@ final class Restatement {
     private Map<Window, List<AdjustmentBlock>> adjustmentsOf(Piece piece, long afterPosition, long throughPosition) {
         List<AdjustmentBlock> found = new ArrayList<>();
         for (long sizeS : settings.windowsS()) {
-            RemoteAdjustments.Span span = new RemoteAdjustments.Span(
+            AdjustmentSpan left = new AdjustmentSpan(
                     new Window(sizeS, piece.span.startS()),
                     piece.span.endS(),
                     new Selection(null, piece.buckets),
                     afterPosition,
-                    throughPosition);
-            found.addAll(adjustments.blocks(span).join().orElseThrow(RowSink.TooLarge::new));
+                    throughPosition,
+                    null);
+            for (long bytes = 0; left != null; ) {
+                AdjustmentSpan.Page page = adjustments.firstPage(left).join();
+                found.addAll(page.blocks());
+                bytes +=
+                        page.blocks().stream().mapToLong(AdjustmentBlock::bytes).sum();
+                if (bytes > Math.max(LEAST_ADJUSTMENT_BYTES, node.maxBytes)) {
+                    throw new RowSink.TooLarge();
+                }
+                left = left.after(page);
+            }
         }
         return found.stream().collect(Collectors.groupingBy(AdjustmentBlock::window));
     }
@@ -271,7 +304,7 @@ final class Restatement {
         adjustments
                 .offer(RestatedSpans.beginningAPiece(whole.startS(), whole.endS()))
                 .join();
-        AdjustmentSlice.Basis basis = AdjustmentSlice.Basis.restating(seenPosition);
+        AdjustmentSlice.Basis basis = AdjustmentSlice.Basis.restating(seenPosition, Map.of(version, build.id()));
         for (int from = 0; from < wanted.size(); from += BLOCKS_AT_ONCE) {
             List<AdjustmentBlock> some = wanted.subList(from, Math.min(wanted.size(), from + BLOCKS_AT_ONCE));
             AdjustmentSlice.cut(
@@ -288,8 +321,7 @@ final class Restatement {
     private void note(AdjustmentBlock block) {
         count += block.size();
         if (listed.size() < MAX_LISTED) {
-            block.adjustments().stream()
-                    .limit(MAX_LISTED - listed.size())
+            block.adjustments(-1, null, MAX_LISTED - listed.size(), Integer.MAX_VALUE).stream()
                     .map(RestateReport.Difference::of)
                     .forEach(listed::add);
         }

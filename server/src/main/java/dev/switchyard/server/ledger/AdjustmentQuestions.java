@@ -1,29 +1,24 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.ledger.Offer;
-import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
-import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.server.runtime.Readers;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** How the ledger's leader answers {@link RemoteAdjustments}. Adjustments are all in its root group. */
 final class AdjustmentQuestions {
-    private static final int MAX_REPLY_BYTES = 24 << 20;
 
     private AdjustmentQuestions() {}
 
@@ -31,15 +26,14 @@ final class AdjustmentQuestions {
         return Map.of(
                 LedgerWire.ADJUST, in -> adjust(AdjustmentSlice.read(in)),
                 LedgerWire.ADJUSTMENT_PAGE, in -> page(in.getJson(RemoteAdjustments.PageQuery.class), in.getVarint()),
-                LedgerWire.ADJUSTMENT_BLOCKS, in -> blocks(in.getJson(RemoteAdjustments.Span.class)),
+                LedgerWire.ADJUSTMENT_BLOCKS, in -> blocks(in.getJson(AdjustmentSpan.class)),
                 LedgerWire.ADJUSTMENT_CUT, in -> cut(),
                 LedgerWire.ADJUSTMENT_FRAMES, in -> frames(in.getVarint(), in.getVarint()));
     }
 
     private static Question adjust(AdjustmentSlice slice) {
-        return Question.of(reads -> new Encoder()
-                        .putVarint(reads.backfillCursor(slice.basis().partition()))
-                        .bytes())
+        return Question.of(reads ->
+                        Json.encode(reads.adjustments().standing(slice.basis().partition())))
                 .after(Offer.of(slice));
     }
 
@@ -47,7 +41,7 @@ final class AdjustmentQuestions {
         return Question.of(reads -> Json.encode(new RemoteAdjustments.Cut(
                         reads.adjustments().newest(),
                         IntStream.range(0, reads.logs())
-                                .mapToObj(reads::backfillCursor)
+                                .mapToObj(reads.adjustments()::cursor)
                                 .toList(),
                         new RestatedSpans(reads.adjustments().store()).all())))
                 .after(null);
@@ -72,27 +66,8 @@ final class AdjustmentQuestions {
                 Readers::bulk);
     }
 
-    private static Question blocks(RemoteAdjustments.Span span) {
-        return read(view -> blocksOf(span, view.through(span.throughPosition())), threads -> threads.of(span.rows()));
-    }
-
-    /** Whether they fit, and if so, the blocks. */
-    private static Bytes blocksOf(RemoteAdjustments.Span span, AdjustmentView view) {
-        String tenant = span.rows().tenant();
-        Encoder out = new Encoder().putBoolean(true);
-        Predicate<AdjustmentBlock> gather = block -> {
-            AdjustmentBlock wanted = tenant == null ? block : block.narrowedTo(tenant);
-            if (block.position() > span.afterPosition() && !wanted.rows().isEmpty()) {
-                wanted.write(out);
-            }
-            return out.size() <= MAX_REPLY_BYTES;
-        };
-        IntStream buckets = tenant != null
-                ? IntStream.of(Partitioner.bucket(tenant))
-                : Objects.requireNonNullElse(span.rows().buckets(), BucketSet.ALL).stream();
-        buckets.takeWhile(bucket -> out.size() <= MAX_REPLY_BYTES)
-                .forEach(bucket -> view.visit(span.first(), span.untilS(), bucket, gather));
-        return (out.size() <= MAX_REPLY_BYTES ? out : new Encoder().putBoolean(false)).bytes();
+    private static Question blocks(AdjustmentSpan span) {
+        return read(view -> span.firstPage(view).encode(), threads -> threads.of(span.rows()));
     }
 
     private static Question read(Function<AdjustmentView, Bytes> answer, Function<Readers, Executor> threads) {

@@ -1,6 +1,6 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -20,8 +20,8 @@ public interface LedgerClient {
     /** Any number of rows, of consecutive windows. If there are several, their headers may lack the ticks of amendments. */
     CompletableFuture<List<WindowRead>> read(Window first, int count, Selection rows, RowSink sink);
 
-    /** One tenant's adjustments of {@code count} consecutive windows, in order. Empty if they are too many for one reply. */
-    CompletableFuture<Optional<List<AdjustmentBlock>>> adjustmentsOf(String tenant, Window first, int count);
+    /** The span's first page. */
+    CompletableFuture<AdjustmentSpan.Page> adjustmentsOf(AdjustmentSpan span);
 
     /** Whether the adjustments hold all that was backfilled for the tenant before this call. It waits a little for that. */
     CompletableFuture<Boolean> hasBackfillsOf(String tenant);

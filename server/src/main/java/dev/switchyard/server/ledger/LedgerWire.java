@@ -11,10 +11,10 @@ import java.util.List;
 
 /** The ledger's methods between nodes. Every request starts with the format. */
 final class LedgerWire {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 3;
 
     /** For a shard, whose number follows. */
-    private static final int SHARD_FORMAT = 2;
+    private static final int SHARD_FORMAT = 4;
 
     /** Commits and partitions, answered by those partitions' cursors. */
     static final int COMMIT = 40;

@@ -1,20 +1,17 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.adjustment.RestatedSpan;
-import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
-import dev.switchyard.protocol.Window;
 import dev.switchyard.server.runtime.Loop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +21,9 @@ public final class RemoteAdjustments {
     /**
      * The adjustments at one moment.
      *
-     * @param cursors by partition, the serial of the last entry whose backfills are among them
+     * @param cursors by partition, which backfills are among them
      */
-    public record Cut(long newest, List<Long> cursors, List<RestatedSpan> restated) {}
-
-    /** Some adjustments of the windows of one size, from the first until a time. */
-    public record Span(Window first, long untilS, Selection rows, long afterPosition, long throughPosition) {}
+    public record Cut(long newest, List<BackfillCursor> cursors, List<RestatedSpan> restated) {}
 
     record PageQuery(long afterPosition, @Nullable String tenant, int limit) {}
 
@@ -39,9 +33,10 @@ public final class RemoteAdjustments {
         this.calls = calls;
     }
 
-    /** Gives the cursor of the slice's partition afterwards. */
-    public CompletableFuture<Long> offer(AdjustmentSlice slice) {
-        return calls.call(GroupId.LEDGER, LedgerWire.ADJUST, slice::write, reply -> new Decoder(reply).getVarint());
+    /** Gives how the slice's partition stands afterwards. */
+    public CompletableFuture<BackfillStanding> offer(AdjustmentSlice slice) {
+        return calls.call(
+                GroupId.LEDGER, LedgerWire.ADJUST, slice::write, reply -> Json.decode(reply, BackfillStanding.class));
     }
 
     /** Waits up to {@code wait} if there are none. A null tenant means all. */
@@ -63,17 +58,9 @@ public final class RemoteAdjustments {
                 });
     }
 
-    /** Those of one window and bucket come in order of position. Empty if they are too many for one reply. */
-    public CompletableFuture<Optional<List<AdjustmentBlock>>> blocks(Span span) {
-        return calls.call(GroupId.LEDGER, LedgerWire.ADJUSTMENT_BLOCKS, out -> out.putJson(span), reply -> {
-            Decoder in = new Decoder(reply);
-            boolean fit = in.getBoolean();
-            List<AdjustmentBlock> blocks = new ArrayList<>();
-            while (in.hasMore()) {
-                blocks.add(AdjustmentBlock.read(in));
-            }
-            return fit ? Optional.of(blocks) : Optional.empty();
-        });
+    public CompletableFuture<AdjustmentSpan.Page> firstPage(AdjustmentSpan span) {
+        return calls.call(
+                GroupId.LEDGER, LedgerWire.ADJUSTMENT_BLOCKS, out -> out.putJson(span), AdjustmentSpan.Page::decode);
     }
 
     public CompletableFuture<Cut> cut() {

@@ -1,6 +1,6 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReportReply;
@@ -117,9 +117,8 @@ public final class RemoteLedger implements LedgerClient {
     }
 
     @Override
-    public CompletableFuture<Optional<List<AdjustmentBlock>>> adjustmentsOf(String tenant, Window first, int count) {
-        long untilS = first.startS() + count * first.sizeS();
-        return adjustments().blocks(new RemoteAdjustments.Span(first, untilS, Selection.of(tenant), 0, Long.MAX_VALUE));
+    public CompletableFuture<AdjustmentSpan.Page> adjustmentsOf(AdjustmentSpan span) {
+        return adjustments().firstPage(span);
     }
 
     public RemoteAdjustments adjustments() {

@@ -24,9 +24,9 @@ final class BackfillComputation implements RunListener {
 
     private final BackfillRun run;
     private final Consumer<WorkerReport.Stuck> onStuck;
-    private final CompletableFuture<List<Commit.Block>> result =
-            new CompletableFuture<List<Commit.Block>>().orTimeout(PATIENCE_S, TimeUnit.SECONDS);
-    private final List<Commit.Block> blocks = new ArrayList<>();
+    private final CompletableFuture<List<Commit>> result =
+            new CompletableFuture<List<Commit>>().orTimeout(PATIENCE_S, TimeUnit.SECONDS);
+    private final List<Commit> chunks = new ArrayList<>();
     private long bytes;
 
     BackfillComputation(BackfillRun run, Consumer<WorkerReport.Stuck> onStuck) {
@@ -34,7 +34,7 @@ final class BackfillComputation implements RunListener {
         this.onStuck = onStuck;
     }
 
-    CompletableFuture<List<Commit.Block>> start(SideWorkers workers, Build build) {
+    CompletableFuture<List<Commit>> start(SideWorkers workers, Build build) {
         workers.lease(build, result).thenAccept(this::feed).exceptionally(failure -> {
             result.completeExceptionally(failure);
             return null;
@@ -59,19 +59,19 @@ final class BackfillComputation implements RunListener {
             return;
         }
         bytes += chunk.bytes();
-        blocks.addAll(chunk.blocks());
-        if (bytes > BackfillRun.MAX_ROW_BYTES) {
+        chunks.add(chunk);
+        if (bytes > BackfillRun.MAX_BYTES_OF_ONE_EVENT && !chunk.blocks().isEmpty()) {
             ended(tooManyRows(chunk));
-        } else if (chunk.last()) {
-            result.complete(blocks);
+        } else if (chunk.last() || bytes > run.mostRowBytes()) {
+            result.complete(chunks);
         }
     }
 
     private WorkerReport.Stuck tooManyRows(Commit chunk) {
-        Commit.Block block = blocks.get(blocks.size() - 1);
+        Commit.Block block = chunk.blocks().get(0);
         RowReader row = new RowReader(block.rows());
         row.next();
-        String error = "it makes over " + (BackfillRun.MAX_ROW_BYTES >> 20) + " MiB of rows from one batch of events";
+        String error = "it makes over " + (BackfillRun.MAX_BYTES_OF_ONE_EVENT >> 20) + " MiB of rows from one event";
         return new WorkerReport.Stuck(
                 chunk.partition(),
                 row.tenant(),

@@ -1,6 +1,7 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.partition.PartitionLeader;
@@ -22,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +47,7 @@ final class BackfillFeeder implements Backfiller.Host {
         this.source = source;
         this.node = node;
         this.leader = leader;
-        backfiller = new Backfiller(node.settings(), partition, AdjustmentSlice.MAX_BYTES, this);
+        backfiller = new Backfiller(node.settings(), partition, Backfiller.Limits.USUAL, this);
     }
 
     void poll() {
@@ -96,7 +96,7 @@ final class BackfillFeeder implements Backfiller.Host {
     }
 
     @Override
-    public void compute(BackfillRun run, Consumer<List<Commit.Block>> rows, Runnable failed) {
+    public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Runnable failed) {
         Build build = node.link().builds().get(run.version());
         if (build == null) {
             source.loop().execute(failed);
@@ -104,7 +104,7 @@ final class BackfillFeeder implements Backfiller.Host {
         }
         BackfillComputation computation = new BackfillComputation(
                 run, event -> source.loop().execute(() -> setStuck(Lane.owner(run.version()), event)));
-        deliver(computation.start(node.sideWorkers(), build), rows, failed);
+        deliver(computation.start(node.sideWorkers(), build), chunks, failed);
     }
 
     private void setStuck(Lane lane, WorkerReport.Stuck event) {
@@ -122,15 +122,18 @@ final class BackfillFeeder implements Backfiller.Host {
     }
 
     @Override
-    public void offer(AdjustmentSlice slice, LongConsumer cursor, Runnable failed) {
-        deliver(node.sender().adjustments().offer(slice), cursor::accept, failed);
+    public void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed) {
+        deliver(node.sender().adjustments().offer(slice), answer, failed);
     }
 
     @Override
     public void recorded(long serial) {
-        recordedSerial = serial;
-        leader.recordedBackfills(serial);
-        clearStuck();
+        // While a stuck event's entry is halved, its other parts get through, and the report must stay.
+        if (serial > recordedSerial) {
+            recordedSerial = serial;
+            leader.recordedBackfills(serial);
+            clearStuck();
+        }
         while (!waiters.isEmpty() && waiters.element().serial <= serial) {
             waiters.remove().recorded.complete(null);
         }

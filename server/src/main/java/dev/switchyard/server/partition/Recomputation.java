@@ -54,7 +54,8 @@ final class Recomputation implements Feed.Sink {
                     source.state(), replay.partition(), replay.scope().window().startS());
             // The rows of a backfill come with the tick after it.
             long asOfS = Math.max(
-                    replay.asOfS(), Backfill.timeOfSerialS(replay.scope().backfilledThrough()) + 1);
+                    replay.asOfS(),
+                    Backfill.timeOfSerialS(replay.scope().backfilled().newest()) + 1);
             if (asOfS <= from.timeS()) { // The log split from another only after that.
                 result.complete(new WindowTables(replay.grainS()).encode());
                 return;

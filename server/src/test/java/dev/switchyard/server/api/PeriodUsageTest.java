@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
@@ -20,7 +21,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -51,8 +51,8 @@ class PeriodUsageTest {
     void aPastMonthIsOneSealedTotalWithTheAdjustmentsOfTheWindowsThatItUses() throws IOException {
         node.answers.put(
                 "adjustmentsOf",
-                call -> CompletableFuture.completedFuture(
-                        Optional.of(AdjustmentBlock.backfilled((Window) call[1], "v1", rows(1000)))));
+                call -> CompletableFuture.completedFuture(new AdjustmentSpan.Page(
+                        AdjustmentBlock.backfilled(((AdjustmentSpan) call[0]).first(), "v1", rows(1000)), 1, false)));
 
         JsonNode reply = client.get(USAGE + "period=2026-12&zone=Asia/Kolkata").json();
 

@@ -28,7 +28,7 @@ public final class AcceptedEvents {
     /** {@code served} counts the partition's batches with ticks so far, which leaves out jumps and backlogs. */
     record Acceptance(Usage event, int partition, long loggedAtS, long served, boolean backfilled) {}
 
-    record Backfilled(Usage event, int partition, long serial) {}
+    record Backfilled(Usage event, int partition, long serial, int place) {}
 
     private static final class Partition {
         Dictionary names = Dictionary.empty();
@@ -120,7 +120,10 @@ public final class AcceptedEvents {
             byIdentity.computeIfAbsent(identity, key -> new ArrayList<>()).add(acceptance);
             if (late) {
                 backfilled.add(new Backfilled(
-                        event, partition, Backfill.serial(timeS(partition), partitions.get(partition).backfills)));
+                        event,
+                        partition,
+                        Backfill.serial(timeS(partition), partitions.get(partition).backfills),
+                        logged.position()));
                 continue;
             }
             for (long sizeS : settings.windowsS()) {

@@ -3,6 +3,7 @@ package dev.switchyard.simulator.check;
 import dev.switchyard.core.adjustment.Adjustment;
 import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -79,9 +80,10 @@ public final class AdjustmentsAreExact {
 
     private Map<Cell, List<Usage>> newlyCovered(int partition) {
         Map<Cell, List<Usage>> cells = new LinkedHashMap<>();
-        long cursor = book.cursor(partition);
+        BackfillCursor cursor = book.view().cursor(partition);
         for (AcceptedEvents.Backfilled each : events.backfilled()) {
-            if (each.partition() == partition && each.serial() <= cursor && billed.add(each)) {
+            boolean covered = each.serial() <= cursor.serial() || each.place() < cursor.firstEventOf(each.serial());
+            if (each.partition() == partition && covered && billed.add(each)) {
                 for (long sizeS : settings.windowsS()) {
                     Cell cell = new Cell(
                             Window.containing(sizeS, each.event().timeS()),

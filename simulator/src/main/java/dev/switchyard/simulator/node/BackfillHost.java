@@ -1,6 +1,7 @@
 package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.ledger.Offer;
@@ -20,10 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a leading partition's {@link Backfiller}, with workers that may be dead and slices of any size. */
+/** Runs a leading partition's {@link Backfiller}, with workers that may be dead and slices and steps of any size. */
 final class BackfillHost implements Backfiller.Host {
     private final Node node;
     private final World world;
@@ -39,8 +39,8 @@ final class BackfillHost implements Backfiller.Host {
         this.state = state;
         this.leader = leader;
         world = node.machine.world;
-        int sliceBytes = world.oneOf(List.of(150, AdjustmentSlice.MAX_BYTES));
-        backfiller = new Backfiller(node.cluster.charter.settings(), source.log.group.value(), sliceBytes, this);
+        Backfiller.Limits limits = world.oneOf(List.of(new Backfiller.Limits(150, 200), Backfiller.Limits.USUAL));
+        backfiller = new Backfiller(node.cluster.charter.settings(), source.log.group.value(), limits, this);
     }
 
     void poll() {
@@ -81,23 +81,23 @@ final class BackfillHost implements Backfiller.Host {
     }
 
     @Override
-    public void compute(BackfillRun run, Consumer<List<Commit.Block>> rows, Runnable failed) {
+    public void compute(BackfillRun run, Consumer<List<Commit>> rows, Runnable failed) {
         node.machine.after(world.chance(0.9) ? world.hopMs() : world.between(0, 4000), () -> {
             Build build = node.build(run.version());
-            List<Commit.Block> blocks = build == null ? null : rowsOf(run, build);
-            if (blocks == null) {
+            List<Commit> chunks = build == null ? null : rowsOf(run, build);
+            if (chunks == null) {
                 failed.run();
             } else {
-                rows.accept(blocks);
+                rows.accept(chunks);
             }
         });
     }
 
     /** Null if the job fails. */
-    private @Nullable List<Commit.Block> rowsOf(BackfillRun run, Build build) {
+    private @Nullable List<Commit> rowsOf(BackfillRun run, Build build) {
         Job job = new BillingJob();
         job.configure(build.settings());
-        List<Commit.Block> blocks = new ArrayList<>();
+        List<Commit> chunks = new ArrayList<>();
         CommitCheck check = new CommitCheck(node.cluster.charter.settings(), run.task(), build.id());
         Computation computation = new Computation(
                 node.cluster.charter.settings(),
@@ -109,28 +109,28 @@ final class BackfillHost implements Backfiller.Host {
                 chunk -> {
                     Encoder sent = new Encoder();
                     chunk.write(sent);
-                    blocks.addAll(check.next(sent.bytes()).blocks());
+                    chunks.add(check.next(sent.bytes()));
                 });
         try {
             for (int index = 0; index < run.entries().size(); index++) {
                 computation.apply(index, run.entries().get(index));
             }
-            return blocks;
+            return chunks;
         } catch (BillingJob.Bug bug) {
             return null;
         }
     }
 
     @Override
-    public void offer(AdjustmentSlice slice, LongConsumer cursor, Runnable failed) {
+    public void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed) {
         node.cluster.askLedger(
                 node.machine,
                 GroupId.LEDGER,
                 new LedgerReplica.Question<>(
                         Offer.of(slice),
                         reads -> false,
-                        reads -> reads.backfillCursor(slice.basis().partition())),
-                cursor::accept,
+                        reads -> reads.adjustments().standing(slice.basis().partition())),
+                answer,
                 failed);
     }
 

@@ -1,53 +1,47 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 
 /**
- * Adds a window's adjustments to its rows while those pass by. An adjustment may replace, so it must come after its own
- * row. Only the rows that have one are held back for that.
+ * Adds windows' adjustments to their rows while both pass by. Most only add, in any order. A restated maximum replaces,
+ * so the rows that have such an adjustment are held back, and merged in order within their window.
  */
 final class AdjustedRows {
-    private final List<AdjustmentBlock> adjustments;
-    private final RowTable adjusted = new RowTable();
-    private final RowTable heldBack = new RowTable();
+    private final Map<Window, RowTable> replaced;
+    private final Map<Window, RowTable> heldBack = new HashMap<>();
 
-    /** @param adjustments of one window, in order */
-    AdjustedRows(List<AdjustmentBlock> adjustments) {
-        this.adjustments = adjustments;
-        adjustments.forEach(block -> adjusted.addAll(block.rows()));
+    /** @param replaced for each window that has any, the rows that an adjustment replaces */
+    AdjustedRows(Map<Window, RowTable> replaced) {
+        this.replaced = replaced;
     }
 
-    /** For each window that has any of these adjustments. */
-    static Map<Window, AdjustedRows> byWindow(List<AdjustmentBlock> adjustments) {
-        return adjustments.stream()
-                .collect(Collectors.groupingBy(
-                        AdjustmentBlock::window, Collectors.collectingAndThen(Collectors.toList(), AdjustedRows::new)));
-    }
-
-    /** Those rows of one of the window's blocks that no adjustment changes. */
-    Bytes unchanged(Bytes block) {
-        if (adjustments.isEmpty()) {
+    /** Takes each of a window's own blocks, and then its adjustments in order. Returns the rows that it does not hold back. */
+    Bytes pass(Window window, Bytes block) {
+        RowTable ordered = replaced.get(window);
+        if (ordered == null) {
             return block;
         }
-        RowTable rows = new RowTable();
-        rows.addAll(block);
+        RowTable held = heldBack.computeIfAbsent(window, first -> new RowTable());
         Encoder passed = new Encoder(block.length());
-        Encoder held = new Encoder();
-        rows.forEach(row -> rows.write(row, adjusted.find(rows, row) == RowTable.ABSENT ? passed : held));
-        heldBack.addAll(held.bytes());
+        for (RowReader row = new RowReader(block); row.next(); ) {
+            if (ordered.hasSeriesOf(row)) {
+                held.add(row);
+            } else {
+                row.copyTo(passed);
+            }
+        }
         return passed.bytes();
     }
 
-    /** Once, after the last block: the other rows, with their adjustments. */
-    Bytes changed() {
-        adjustments.forEach(block -> heldBack.addAll(block.rows()));
-        return heldBack.encode();
+    /** Once, after the last adjustment: the other rows. */
+    void release(Consumer<Bytes> blocks) {
+        heldBack.values().forEach(rows -> blocks.accept(rows.encode()));
     }
 }

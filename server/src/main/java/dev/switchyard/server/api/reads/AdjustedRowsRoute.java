@@ -10,8 +10,8 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
-import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * form. Unlike JSON, that merges for every aggregate.
  */
 public final class AdjustedRowsRoute {
-    /** Its adjustments are held whole, so a reply covers a sixteenth of a window at most. */
+    /** Its restated rows are held whole, so a reply covers a sixteenth of a window at most. */
     private static final int MAX_BUCKETS = 256;
 
     private static final int MAX_WINDOWS = 256;
@@ -49,10 +49,12 @@ public final class AdjustedRowsRoute {
                 window.startS(),
                 window.startS() + window.sizeS() * request.number("windows", 1, MAX_WINDOWS, 1));
         long mostBytes = request.number("most_bytes", 0, Long.MAX_VALUE, Long.MAX_VALUE);
-        return ledger.adjustments()
-                .blocks(new RemoteAdjustments.Span(window, all.toS(), rows, 0, Long.MAX_VALUE))
-                .thenApply(blocks -> blocks.orElseThrow(
-                        () -> new Problem(413, "too many adjustments: ask for fewer buckets or windows")))
-                .thenCompose(blocks -> reads.answer(request, () -> AdjustedSumQuery.of(all, rows, mostBytes, blocks)));
+        return SpanAdjustments.survey(
+                        ledger::adjustmentsOf,
+                        List.of(all),
+                        rows,
+                        () -> new Problem(413, "too many restated rows: ask for fewer buckets or windows"))
+                .thenCompose(found -> reads.answer(
+                        request, () -> new AdjustedSumQuery(all, rows, mostBytes, found, found.newRows())));
     }
 }

@@ -1,6 +1,5 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.spill.Page;
@@ -13,49 +12,24 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.WindowRead;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * The sum of some sealed windows and their adjustments, as stored rows. A restated maximum replaces that of its own window
  * and no other, so such a window is a run by itself. The ledger adds up those between.
  *
  * @param mostBytes what its reader has room for
- * @param replacing the adjustments of those windows
- * @param adding all the others
  */
 record AdjustedSumQuery(
-        WindowRun span,
-        Selection rows,
-        long mostBytes,
-        Map<Window, AdjustedRows> replacing,
-        List<AdjustmentBlock> adding)
+        WindowRun span, Selection rows, long mostBytes, SpanAdjustments adjustments, AdjustedRows adjusted)
         implements RowReads.Query {
-
-    static AdjustedSumQuery of(WindowRun span, Selection rows, long mostBytes, List<AdjustmentBlock> adjustments) {
-        Set<Window> apart = adjustments.stream()
-                .filter(AdjustmentBlock::replacesAny)
-                .map(AdjustmentBlock::window)
-                .collect(Collectors.toSet());
-        return new AdjustedSumQuery(
-                span,
-                rows,
-                mostBytes,
-                AdjustedRows.byWindow(adjustments.stream()
-                        .filter(block -> apart.contains(block.window()))
-                        .toList()),
-                adjustments.stream()
-                        .filter(block -> !apart.contains(block.window()))
-                        .toList());
-    }
 
     @Override
     public List<WindowRun> runs() {
         List<WindowRun> runs = new ArrayList<>();
         long fromS = span.fromS();
-        for (Window window : new TreeSet<>(replacing.keySet())) {
+        for (Window window : adjustments.replacedWindows()) {
             runs.add(new WindowRun(span.sizeS(), fromS, window.startS()));
             runs.add(WindowRun.of(window));
             fromS = window.endS();
@@ -76,8 +50,17 @@ record AdjustedSumQuery(
 
     @Override
     public void sort(int window, Bytes block, RowSorter sorter) {
-        AdjustedRows changes = replacing.get(span.window(window));
-        sorter.add(0, changes == null ? block : changes.unchanged(block));
+        sorter.add(0, adjusted.pass(span.window(window), block));
+    }
+
+    @Override
+    public CompletableFuture<Void> sortRest(RowSorter sorter, Executor threads) {
+        return adjustments.pour(adjusted, block -> sorter.add(0, block), threads);
+    }
+
+    @Override
+    public boolean isLarge() {
+        return adjustments.areMany();
     }
 
     @Override
@@ -88,8 +71,6 @@ record AdjustedSumQuery(
                 throw new Problem(409, "the window " + window.rows().window() + " is not sealed");
             }
         }
-        replacing.values().forEach(changes -> sorted.add(0, changes.changed()));
-        adding.forEach(block -> sorted.add(0, block.rows()));
         long bytes = 0;
         Source<Page> measured = sorted.pages();
         for (Page page = measured.next(); page != null; page = measured.next()) {

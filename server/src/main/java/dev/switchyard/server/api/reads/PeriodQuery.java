@@ -2,6 +2,7 @@ package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.spill.PageCursor;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
@@ -12,6 +13,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +68,16 @@ record PeriodQuery(Asked asked, List<WindowRun> runs, UsageTotals totals) implem
     }
 
     @Override
+    public CompletableFuture<Void> sortRest(RowSorter sorter, Executor threads) {
+        return totals.adjust(sorter, threads);
+    }
+
+    @Override
+    public boolean isLarge() {
+        return totals.adjustments().areMany();
+    }
+
+    @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
         UsageTotals.Overall overall = UsageTotals.Overall.of(windows, asked.incompleteWanted);
         Optional<WindowRead> pending = windows.stream()
@@ -86,7 +99,7 @@ record PeriodQuery(Asked asked, List<WindowRun> runs, UsageTotals totals) implem
         totals.requireBackfillsIf(whole && overall.sealed());
         Head head = new Head(
                 whole ? overall.status() : "partial", whole && overall.sealed(), from, to, through, asOf(windows));
-        return json.parts(json.object(head, totals.fields(json, totals.finish(sorted))));
+        return json.parts(json.object(head, totals.fields(json, new PageCursor(sorted.pages()))));
     }
 
     /** A sealed window lacks no event however old its own {@code as_of} is, so it holds nothing back. */

@@ -54,6 +54,16 @@ public final class RowReads implements AutoCloseable {
         /** Files a block of one of the windows under the groups that the reply needs. */
         void sort(int window, Bytes block, RowSorter sorter);
 
+        /** Files whatever must follow the windows' blocks. */
+        default CompletableFuture<Void> sortRest(RowSorter sorter, Executor threads) {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        /** Whether that is too much for a small read. */
+        default boolean isLarge() {
+            return false;
+        }
+
         /** The reply's body in parts, none of them empty, and each good until the next but one is made. It may throw a {@link Problem} instead. */
         Source<Bytes> render(List<WindowRead> windows, RowSorter sorted);
 
@@ -125,7 +135,7 @@ public final class RowReads implements AutoCloseable {
     public CompletableFuture<Response> answer(Request request, Supplier<Query> queries) {
         String reader = request.grant().name();
         Query query = queries.get();
-        if (query.rows().tenant() == null) {
+        if (query.rows().tenant() == null || query.isLarge()) {
             return inLargeTurn(reader, query);
         }
         return small.run(reader, () -> read(reader, query, RowSink.PAGE_BYTES, renderers.prompt()))
@@ -141,7 +151,10 @@ public final class RowReads implements AutoCloseable {
     private CompletableFuture<Response> read(String reader, Query query, long limitBytes, Executor threads) {
         RowSorter sorter = new RowSorter(files, limitBytes > RowSink.PAGE_BYTES);
         return gather(query, sorter, limitBytes)
-                .thenComposeAsync(windows -> reply(reader, query, windows, sorter, threads), threads)
+                .thenComposeAsync(
+                        windows -> query.sortRest(sorter, threads)
+                                .thenCompose(done -> reply(reader, query, windows, sorter, threads)),
+                        threads)
                 .whenComplete((response, failure) -> {
                     if (response == null || response.rest() == null) {
                         sorter.close();

@@ -8,6 +8,8 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.ledger.WindowRead;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** One tenant's windows of one size, each in a group of its own, and then their totals. */
@@ -25,11 +27,21 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
     }
 
     @Override
+    public CompletableFuture<Void> sortRest(RowSorter sorter, Executor threads) {
+        return totals.adjust(sorter, threads);
+    }
+
+    @Override
+    public boolean isLarge() {
+        return totals.adjustments().areMany();
+    }
+
+    @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
         UsageTotals.Overall overall = UsageTotals.Overall.of(windows, incompleteWanted);
         totals.requireBackfillsIf(overall.sealed());
         JsonParts json = new JsonParts();
-        PageCursor groups = totals.finish(sorted);
+        PageCursor groups = new PageCursor(sorted.pages());
         Source<JsonParts.Step> fields = json.array(
                 "windows",
                 Source.<Integer>of(IntStream.range(0, windows.size()).boxed().toList())

@@ -1,6 +1,5 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.CalendarPeriod;
 import dev.switchyard.protocol.Durations;
@@ -18,7 +17,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -94,8 +92,7 @@ public final class UsageRoute {
                 awaits -> (awaits ? awaitBackfills(tenant) : CompletableFuture.completedFuture(true))
                         .thenCompose(recorded -> adjustments(tenant, runs))
                         .thenCompose(found -> reads.answer(
-                                request,
-                                () -> query.apply(new UsageTotals(group, AdjustedRows.byWindow(found), awaits))));
+                                request, () -> query.apply(new UsageTotals(group, found, found.newRows(), awaits))));
         // This node's log time only saves a second read: it may be behind the ledger's.
         boolean seemsSealed =
                 !runs.isEmpty() && runs.get(runs.size() - 1).toS() + settings.latenessS() < logTimeS.getAsLong();
@@ -117,15 +114,13 @@ public final class UsageRoute {
         });
     }
 
-    private CompletableFuture<List<AdjustmentBlock>> adjustments(String tenant, List<WindowRun> runs) {
-        List<AdjustmentBlock> all = new ArrayList<>();
-        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-        for (WindowRun run : runs) {
-            done = done.thenCompose(before -> ledger.adjustmentsOf(tenant, run.window(0), (int) run.count()))
-                    .thenAccept(found -> all.addAll(found.orElseThrow(() -> Problem.badRequest(
-                            "this span has more adjustments than one call reads; ask for a shorter one"))));
-        }
-        return done.thenApply(read -> all);
+    private CompletableFuture<SpanAdjustments> adjustments(String tenant, List<WindowRun> runs) {
+        return SpanAdjustments.survey(
+                ledger::adjustmentsOf,
+                runs,
+                Selection.of(tenant),
+                () -> Problem.badRequest(
+                        "this span has more restated rows than one call reads; ask for a shorter one"));
     }
 
     private static WindowRun span(Request request, long sizeS) {

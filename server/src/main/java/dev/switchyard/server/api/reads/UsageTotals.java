@@ -9,10 +9,11 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.WindowRead;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** One tenant's sum over many windows, in one group of a sorter, and its adjusted sum in the next. */
-record UsageTotals(int group, Map<Window, AdjustedRows> adjusted, boolean backfillsAwaited) {
+record UsageTotals(int group, SpanAdjustments adjustments, AdjustedRows adjusted, boolean backfillsAwaited) {
     static final String PENDING = "pending";
 
     record Overall(String status, boolean sealed) {
@@ -48,14 +49,12 @@ record UsageTotals(int group, Map<Window, AdjustedRows> adjusted, boolean backfi
 
     void add(Window window, Bytes block, RowSorter sorter) {
         sorter.add(group, block);
-        AdjustedRows changes = adjusted.get(window);
-        sorter.add(group + 1, changes == null ? block : changes.unchanged(block));
+        sorter.add(group + 1, adjusted.pass(window, block));
     }
 
     /** Once, after the last block. */
-    PageCursor finish(RowSorter sorter) {
-        adjusted.values().forEach(changes -> sorter.add(group + 1, changes.changed()));
-        return new PageCursor(sorter.pages());
+    CompletableFuture<Void> adjust(RowSorter sorter, Executor threads) {
+        return adjustments.pour(adjusted, block -> sorter.add(group + 1, block), threads);
     }
 
     /** After any earlier groups have been read. */

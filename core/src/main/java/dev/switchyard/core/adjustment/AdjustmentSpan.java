@@ -1,0 +1,91 @@
+package dev.switchyard.core.adjustment;
+
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some adjustments of the windows of one size, from the first until a time. They are read in pages, by bucket, then by
+ * window and then by position.
+ *
+ * @param after where the page before ended; null for the first
+ */
+public record AdjustmentSpan(
+        Window first,
+        long untilS,
+        Selection rows,
+        long afterPosition,
+        long throughPosition,
+        @Nullable Place after) {
+    public record Place(int bucket, Window window, long position) {}
+
+    /**
+     * @param throughPosition the newest that this page took into account, and that the later ones must
+     * @param more whether another page may follow
+     */
+    public record Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more) {
+        public Bytes encode() {
+            Encoder out = new Encoder();
+            out.putList(blocks, block -> block.write(out));
+            return out.putVarint(throughPosition).putBoolean(more).bytes();
+        }
+
+        public static Page decode(Bytes bytes) {
+            Decoder in = new Decoder(bytes);
+            return new Page(in.getList(AdjustmentBlock::read), in.getVarint(), in.getBoolean());
+        }
+    }
+
+    public static AdjustmentSpan of(WindowRun run, Selection rows, long throughPosition) {
+        return new AdjustmentSpan(run.window(0), run.toS(), rows, 0, throughPosition, null);
+    }
+
+    /** What is left after one of its pages; null if nothing is. */
+    public @Nullable AdjustmentSpan after(Page page) {
+        if (!page.more) {
+            return null;
+        }
+        AdjustmentBlock last = page.blocks.get(page.blocks.size() - 1);
+        Place place = new Place(last.bucket(), last.window(), last.lastPosition());
+        return new AdjustmentSpan(first, untilS, rows, afterPosition, page.throughPosition, place);
+    }
+
+    public Page firstPage(AdjustmentView all) {
+        AdjustmentView view = all.through(throughPosition);
+        String tenant = rows.tenant();
+        List<AdjustmentBlock> found = new ArrayList<>();
+        long[] bytes = {0};
+        BooleanSupplier hasRoom = () -> bytes[0] < AdjustmentView.PAGE_BYTES;
+        Predicate<AdjustmentBlock> gather = block -> {
+            AdjustmentBlock wanted = tenant == null ? block : block.narrowedTo(tenant);
+            if (block.position() > afterPosition && !wanted.rows().isEmpty()) {
+                found.add(wanted);
+                bytes[0] += wanted.bytes();
+            }
+            return hasRoom.getAsBoolean();
+        };
+        IntStream buckets = tenant != null
+                ? IntStream.of(Partitioner.bucket(tenant))
+                : Objects.requireNonNullElse(rows.buckets(), BucketSet.ALL).stream();
+        buckets.takeWhile(bucket -> hasRoom.getAsBoolean()).forEach(bucket -> {
+            if (after == null || bucket > after.bucket) {
+                view.visit(first, 0, untilS, bucket, gather);
+            } else if (bucket == after.bucket) {
+                view.visit(after.window, after.position, untilS, bucket, gather);
+            }
+        });
+        return new Page(found, view.newest(), !hasRoom.getAsBoolean());
+    }
+}

@@ -1,0 +1,325 @@
+package dev.switchyard.core.backfill;
+
+import static dev.switchyard.core.RandomEvents.KEY;
+import static dev.switchyard.core.RandomEvents.NOW_S;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.RandomEvents;
+import dev.switchyard.core.adjustment.Adjustment;
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentBook;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.Restaters;
+import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.block.BlockWriter;
+import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.partition.Backfill;
+import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.partition.NoIdentities;
+import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.Row;
+import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Computation;
+import dev.switchyard.core.worker.StockJob;
+import dev.switchyard.core.worker.Task;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** One log, one ledger, and a stock job that makes 20 KB of rows from each event of a few bytes. */
+class BackfillerTest implements Backfiller.Host {
+    private static final Settings SETTINGS = new Settings(List.of(60L), 900, 0, 2, 1, 1, 20);
+    private static final Window WINDOW = Window.containing(60, NOW_S - 5_000);
+    private static final int METERS = 20;
+
+    private final Timeline timeline = Timeline.EMPTY
+            .withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS)
+            .withTick(NOW_S);
+    private final PartitionState state = new PartitionState(SETTINGS, KEY, new NoIdentities(), Checkpoint.START);
+    private final List<Bytes> log = new ArrayList<>();
+    private final AdjustmentBook book = new AdjustmentBook(new Store());
+    private final Queue<Runnable> calls = new ArrayDeque<>();
+    private final List<AdjustmentSlice> offered = new ArrayList<>();
+    private Backfiller leader = newLeader();
+    private long attempts;
+    private long nowMs;
+    private long recorded;
+
+    BackfillerTest() {
+        append(new PartitionEntry.Barrier(0));
+        append(new PartitionEntry.Batch(0, 0, 0, 0, timeline.after(0, 0), List.of(), EventBlock.EMPTY, Backfill.NONE));
+    }
+
+    @Test
+    void anEntryWithTooManyRowsIsRecordedInPartsAndEachEventOnce() {
+        backfill(1_000);
+        backfill(3);
+
+        runUntil(() -> book.view().cursor(0).events() > 300);
+        leader = newLeader();
+        runUntil(this::isDone);
+        List.copyOf(offered).forEach(again -> book.take(again, NOW_S, 0));
+
+        List<Adjustment> all = adjustments();
+        assertThat(all).hasSize(1_003 * METERS).allMatch(each -> each.count() == 1);
+        assertThat(all.stream().map(Adjustment::tenant).distinct()).hasSize(1_003);
+        assertThat(offered.stream()
+                        .collect(Collectors.groupingBy(
+                                AdjustmentSlice::attempt,
+                                Collectors.summingInt(each -> each.bytes().length())))
+                        .values())
+                .as("what the ledger takes in at once")
+                .allMatch(bytes -> bytes < 2 << 20);
+    }
+
+    @Test
+    void aReplayCountsJustTheEventsOfAnEntryThatAreRecorded() {
+        backfill(200);
+        runUntil(() -> book.view().cursor(0).events() > 0);
+        BackfillCursor cursor = book.view().cursor(0);
+        append(new PartitionEntry.Batch(
+                0, 2, 0, 0, timeline.withTick(NOW_S + 1).after(NOW_S, 1), List.of(), EventBlock.EMPTY, Backfill.NONE));
+
+        Task task = new Task(Lane.owner("v1"), 0, 0, 0, new Task.Scope(WINDOW, BucketSet.ALL, cursor));
+        List<Bytes> rows = chunks("v1", task, Checkpoint.START, log).stream()
+                .flatMap(chunk -> chunk.blocks().stream().map(Commit.Block::rows))
+                .toList();
+
+        assertThat(cursor.events()).isLessThan(200);
+        assertThat(Row.merged(rows).stream().map(Row::tenant).collect(Collectors.toSet()))
+                .isEqualTo(adjustments().stream().map(Adjustment::tenant).collect(Collectors.toSet()));
+    }
+
+    @Test
+    void aBackfillAfterRestatingIsComputedByThatVersionEvenIfItsStepBeganBefore() {
+        backfill(1);
+        leader.poll(state, nowMs);
+        book.take(Restaters.mark(WINDOW.startS(), WINDOW.endS(), "v2", "v2-b2"), NOW_S, 0);
+        book.take(Restaters.mark(WINDOW.endS(), WINDOW.endS() + 60, "v1", "v1-b0"), NOW_S, 0);
+
+        runUntil(this::isDone);
+
+        assertThat(adjustments())
+                .hasSize(METERS)
+                .allMatch(each -> each.version().equals("v2") && each.sum().intValueExact() == 2);
+    }
+
+    @Test
+    void aPageHoldsNoMoreThanItsBytesOfOneLargeBlock() {
+        RowTable rows = new RowTable();
+        for (int i = 0; i < 12_000; i++) {
+            Bytes series = new RowKey(i + "m".repeat(1_000), Aggregate.SUM, new TreeMap<>(), null).seriesOf("acme");
+            rows.add(series.array(), series.offset(), series.length(), 1, new Amount().set(1, 0));
+        }
+        AdjustmentSlice.cut(
+                        new AdjustmentSlice.Basis(0, 1, 1),
+                        1,
+                        AdjustmentBlock.backfilled(WINDOW, "v1", rows.encode()),
+                        Bytes.EMPTY,
+                        AdjustmentSlice.MAX_BYTES)
+                .forEach(slice -> book.take(slice, NOW_S, 0));
+
+        assertThat(book.view().page(0, null, 10_000).adjustments()).hasSizeBetween(1_000, 2_200);
+        assertThat(adjustments().stream().map(Adjustment::meter).distinct()).hasSize(12_000);
+        assertThat(adjustments().get(11_999).position()).isEqualTo(12_000);
+    }
+
+    @Test
+    void aSpansPagesHoldEachBlockOnce() {
+        backfill(400);
+        runUntil(this::isDone);
+
+        List<Long> positions = new ArrayList<>();
+        int pages = 0;
+        AdjustmentSpan left = AdjustmentSpan.of(WindowRun.of(WINDOW), Selection.ALL, Long.MAX_VALUE);
+        for (; left != null; pages++) {
+            AdjustmentSpan.Page page =
+                    AdjustmentSpan.Page.decode(left.firstPage(book.view()).encode());
+            page.blocks()
+                    .forEach(block -> LongStream.rangeClosed(block.position(), block.lastPosition())
+                            .forEach(positions::add));
+            left = left.after(page);
+        }
+
+        assertThat(pages).isGreaterThan(3);
+        assertThat(positions.stream().sorted().toList())
+                .isEqualTo(LongStream.rangeClosed(1, 400 * METERS).boxed().toList());
+    }
+
+    @Test
+    void aSliceThatRelease03LoggedIsStillTaken() {
+        Encoder old = new Encoder().putSigned(0).putVarint(5).putVarint(7);
+        old.putFixed(1)
+                .putVarint(0)
+                .putBoolean(true)
+                .putBytes(Bytes.of(new byte[] {0}))
+                .putBytes(Bytes.EMPTY);
+
+        book.take(AdjustmentSlice.read(new Decoder(old.bytes())), NOW_S, 0);
+
+        assertThat(book.cursor(0)).isEqualTo(7);
+    }
+
+    private Backfiller newLeader() {
+        return new Backfiller(SETTINGS, 0, Backfiller.Limits.USUAL, this);
+    }
+
+    private boolean isDone() {
+        return recorded == state.unrecordedBackfills().lastKey();
+    }
+
+    private void runUntil(BooleanSupplier reached) {
+        for (int step = 0; step < 2_000 && !reached.getAsBoolean(); step++) {
+            nowMs += 100;
+            leader.poll(state, nowMs);
+            Optional.ofNullable(calls.poll()).ifPresent(Runnable::run);
+        }
+        assertThat(reached.getAsBoolean()).isTrue();
+    }
+
+    private List<Adjustment> adjustments() {
+        List<Adjustment> all = new ArrayList<>();
+        for (long after = 0; after < book.view().newest(); ) {
+            AdjustmentView.Page page = book.view().page(after, null, 10_000);
+            all.addAll(page.adjustments());
+            after = page.next();
+        }
+        return all;
+    }
+
+    /** Each event has a tenant of its own. */
+    private void backfill(int count) {
+        long timeNanos = EventFormat.nanos(WINDOW.startS(), 0);
+        List<RandomEvents.Sample> events = IntStream.range(0, count)
+                .mapToObj(i ->
+                        new RandomEvents.Sample(log.size() + "-" + i, "m", "s", "1", timeNanos, BigDecimal.ONE, ""))
+                .toList();
+        EventBlock block = RandomEvents.block(new BlockWriter(KEY), events, true, new Fingerprints());
+        append(new PartitionEntry.Batch(
+                0, log.size() - 1, 0, 0, null, List.of(), EventBlock.EMPTY, new Backfill(0, WINDOW.startS(), block)));
+    }
+
+    private void append(PartitionEntry entry) {
+        log.add(entry.encode());
+        state.apply(log.size() - 1, entry.encode());
+    }
+
+    /** Each version multiplies by its number. */
+    private static List<Commit> chunks(String version, Task task, Checkpoint from, List<Bytes> entries) {
+        String meters = IntStream.range(0, METERS)
+                .mapToObj(i -> "{\"type\":\"m\",\"name\":\"" + i + "x".repeat(1_000) + "\"}")
+                .collect(Collectors.joining(",", "[", "]"));
+        StockJob job = new StockJob();
+        job.configure(Map.of("meters", meters, "scale", version.substring(1)));
+        List<Commit> chunks = new ArrayList<>();
+        Computation computation =
+                new Computation(SETTINGS, task, from, job, version + "-b0", Computation.CHUNK_BYTES, chunks::add);
+        IntStream.range(0, entries.size()).forEach(index -> computation.apply(index, entries.get(index)));
+        return chunks;
+    }
+
+    @Override
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    @Override
+    public Set<String> deployed() {
+        return Set.of("v1", "v2");
+    }
+
+    @Override
+    public long newAttempt() {
+        return ++attempts;
+    }
+
+    @Override
+    public void read(long index, Consumer<Bytes> entry, Runnable failed) {
+        calls.add(() -> entry.accept(log.get((int) index)));
+    }
+
+    @Override
+    public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Runnable failed) {
+        calls.add(() -> chunks.accept(chunks(run.version(), run.task(), run.from(), run.entries())));
+    }
+
+    @Override
+    public void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed) {
+        Encoder logged = new Encoder();
+        slice.write(logged);
+        offered.add(slice);
+        calls.add(() -> {
+            book.take(AdjustmentSlice.read(new Decoder(logged.bytes())), NOW_S, 0);
+            answer.accept(Json.decode(Json.encode(book.view().standing(0)), BackfillStanding.class));
+        });
+    }
+
+    @Override
+    public void recorded(long serial) {
+        recorded = serial;
+    }
+
+    private static final class Store implements SortedStore {
+        private final TreeMap<byte[], Bytes> values = new TreeMap<>(Arrays::compareUnsigned);
+
+        @Override
+        public void put(byte[] key, Bytes value) {
+            values.put(key, Bytes.of(value.copy()));
+        }
+
+        @Override
+        public Bytes get(byte[] key) {
+            return values.getOrDefault(key, Bytes.EMPTY);
+        }
+
+        @Override
+        public void scan(byte[] from, byte[] until, Predicate<Bytes> visitor) {
+            Iterator<Bytes> found = values.subMap(from, until).values().iterator();
+            for (boolean wanted = true; wanted && found.hasNext(); ) {
+                wanted = visitor.test(found.next());
+            }
+        }
+
+        @Override
+        public void delete(byte[] from, byte[] until) {
+            values.subMap(from, until).clear();
+        }
+    }
+}
