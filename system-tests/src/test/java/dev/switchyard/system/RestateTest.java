@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -161,6 +162,28 @@ class RestateTest {
         assertThat(recorded(restate(large, "right"))).isZero();
         List<Adjustments.Adjustment> all = biller.adjustments("vms");
         assertThat(all.get(all.size() - 1).state()).hasToString("{\"members\":[\"ann\",\"bob\"]}");
+    }
+
+    /** It uses the versions of the third test. The crowd's members are several times what a piece may hold. */
+    @Test
+    @Order(6)
+    void oneTenantsRowsAreRestatedInPartsAndOnlyALargeDistinctMeterThatDiffersIsLeft() {
+        Window large = Window.containing(10, Instant.now().getEpochSecond() - 1800);
+        recorded(restate(large, "wrong"));
+        biller.backfill(IntStream.range(0, 600)
+                .mapToObj(i -> HttpUser.event(
+                        "crowd",
+                        "vm",
+                        start(large),
+                        Map.of("quota", 9, "running", 1, "session", "u" + i, "user", "u" + i)))
+                .toList());
+        assertThat(biller.invoice("crowd", large)).isEqualTo(" / peak 600 9, users 600 600");
+
+        assertThat(recorded(restate(large, "right"))).isEqualTo(2);
+        assertThat(biller.invoice("crowd", large)).isEqualTo(" / peak 600 1, users 600 600");
+
+        assertThat(restate(large, "v1").exits(3).stdout()).contains("the meter users of crowd");
+        assertThat(biller.invoice("crowd", large)).isEqualTo(" / users 600 600, vm 600 0");
     }
 
     private static Map<String, Object> vm(Instant time, int quota, int running, String session, String name) {

@@ -63,7 +63,12 @@ public record AdjustmentBlock(
 
     /** What turns the adjusted rows into those that were computed again. None if they are equal. */
     public static List<AdjustmentBlock> restated(Window window, String version, RowTable adjusted, RowTable again) {
-        return byBucket(RowDifference.between(adjusted, again)).entrySet().stream()
+        return restated(window, version, RowDifference.between(adjusted, again), again);
+    }
+
+    /** @param again has every member of the distinct meters among the differences */
+    public static List<AdjustmentBlock> restated(Window window, String version, Bytes differences, RowTable again) {
+        return byBucket(differences).entrySet().stream()
                 .map(bucket -> {
                     Bytes rows = bucket.getValue().bytes();
                     return of(window, bucket.getKey(), true, version, rows, membersOf(rows, again, bucket.getKey()));
@@ -136,8 +141,12 @@ public record AdjustmentBlock(
 
     /** With one tenant's rows only, and so good for nothing but adding them. */
     public AdjustmentBlock narrowedTo(String tenant) {
-        return new AdjustmentBlock(
-                position, size, atS, window, bucket, restated, version, RowReader.rowsOf(tenant, rows), Bytes.EMPTY);
+        return narrowedTo(RowReader.rowsOf(tenant, rows));
+    }
+
+    /** Likewise with only these of its rows. */
+    public AdjustmentBlock narrowedTo(Bytes some) {
+        return new AdjustmentBlock(position, size, atS, window, bucket, restated, version, some, Bytes.EMPTY);
     }
 
     /** Whether it makes the same difference to the same window. */

@@ -18,7 +18,6 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
@@ -216,12 +215,6 @@ final class BackfillStep {
     }
 
     private static Bytes only(Predicate<String> meters, RowTable all) {
-        Encoder kept = new Encoder();
-        for (RowReader row = new RowReader(all.encode()); row.next(); ) {
-            if (meters.test(row.meter())) {
-                row.copyTo(kept);
-            }
-        }
-        return kept.bytes();
+        return RowReader.rowsWhere(row -> meters.test(row.meter()), all.encode());
     }
 }

@@ -9,6 +9,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /** Steps through a block of rows. Each is a tenant, a {@link RowKey} and a {@link RowState}. */
 public final class RowReader {
@@ -41,6 +42,16 @@ public final class RowReader {
         Encoder own = new Encoder();
         copyRowsOf(tenant.getBytes(UTF_8), block, own);
         return own.bytes();
+    }
+
+    public static Bytes rowsWhere(Predicate<RowReader> wanted, Bytes block) {
+        Encoder kept = new Encoder();
+        for (RowReader row = new RowReader(block); row.next(); ) {
+            if (wanted.test(row)) {
+                row.copyTo(kept);
+            }
+        }
+        return kept.bytes();
     }
 
     public static void copyRowsOf(byte[] tenant, Bytes block, Encoder out) {

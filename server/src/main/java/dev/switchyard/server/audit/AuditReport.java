@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A window computed again from the log, beside what the ledger holds, both as of the same log time.
  *
  * @param builds the build with which each version was computed again
- * @param differences the largest first; {@code other} is the new computation
+ * @param differences the largest first, and as many as the heap has room for; {@code other} is the new computation
  */
 public record AuditReport(
         String window,

@@ -5,12 +5,14 @@ import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.Totals;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.control.ClusterLink;
@@ -34,6 +36,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes a final window again from the retained logs, with its owners or another version. It changes nothing. */
 public final class Audits {
+    private static final long LEAST_ROW_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+    /** How much larger rows may be in a table than in a block. */
+    private static final long TABLE_BYTES_PER_BYTE = 6;
+
+    private static final int MOST_LISTED = (int) (Runtime.getRuntime().maxMemory() / 8192);
+
     private final Settings settings;
     private final ClusterLink link;
     private final LedgerClient ledger;
@@ -84,6 +93,9 @@ public final class Audits {
         Map<String, String> builds = new TreeMap<>();
         List<Replay> orders = new ArrayList<>();
         Window window = header.window();
+        // The ledger's rows were measured, but another build may make any number from the same events.
+        Bytes owners = totals.rows().block();
+        long maxBytes = Math.max(LEAST_ROW_BYTES, TABLE_BYTES_PER_BYTE * owners.length());
         (version == null ? epoch.owners() : Map.of(version, BucketSet.ALL)).forEach((name, buckets) -> {
             Build build = link.builds().get(name);
             if (build == null) {
@@ -101,29 +113,32 @@ public final class Audits {
                         new Task.Scope(window, buckets),
                         header.asOfS(),
                         window.sizeS(),
-                        Long.MAX_VALUE));
+                        RowShare.ALL,
+                        maxBytes));
             }
         });
         WindowTables again = new WindowTables(window.sizeS());
         return replays.run(orders, again)
                 .thenApplyAsync(
-                        done -> AuditReport.of(
-                                header,
-                                builds,
-                                Differences.between(
-                                        header.window(),
-                                        epoch,
-                                        "audit",
-                                        header.asOfS(),
-                                        table(totals),
-                                        again.of(window),
-                                        Integer.MAX_VALUE)),
+                        fit -> {
+                            if (!fit) {
+                                throw new Problem(
+                                        413, "computed again, " + window + " has too many rows for this node's heap");
+                            }
+                            RowTable own = new RowTable();
+                            own.addAll(owners);
+                            return AuditReport.of(
+                                    header,
+                                    builds,
+                                    Differences.between(
+                                            window,
+                                            epoch,
+                                            "audit",
+                                            header.asOfS(),
+                                            own,
+                                            again.of(window),
+                                            MOST_LISTED));
+                        },
                         pool);
-    }
-
-    private static RowTable table(Totals totals) {
-        RowTable table = new RowTable();
-        table.addAll(totals.rows().block());
-        return table;
     }
 }

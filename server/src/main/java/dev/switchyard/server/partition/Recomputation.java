@@ -5,6 +5,7 @@ import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Task;
@@ -23,6 +24,7 @@ final class Recomputation implements Feed.Sink {
 
     private final long asOfS;
     private final long maxBytes;
+    private final RowShare share;
     private final Feed feed;
     private final WindowTables rows;
     private final CompletableFuture<Bytes> result;
@@ -36,6 +38,7 @@ final class Recomputation implements Feed.Sink {
             CompletableFuture<Bytes> result) {
         this.asOfS = asOfS;
         maxBytes = replay.maxBytes();
+        share = replay.rows();
         rows = new WindowTables(replay.grainS());
         this.result = result;
         Task task = new Task(
@@ -99,7 +102,12 @@ final class Recomputation implements Feed.Sink {
     @Override
     public void committed(Commit chunk) {
         if (!result.isDone()) {
-            chunk.blocks().forEach(block -> rows.add(block.windowStartS(), block.rows()));
+            for (Commit.Block block : chunk.blocks()) {
+                Bytes wanted = share.of(block.rows());
+                if (!wanted.isEmpty()) {
+                    rows.add(block.windowStartS(), wanted);
+                }
+            }
             if (rows.memoryBytes() > maxBytes) {
                 result.complete(Bytes.EMPTY);
             } else if (chunk.last() && chunk.toS() >= asOfS) {

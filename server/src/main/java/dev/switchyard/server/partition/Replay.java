@@ -1,5 +1,6 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 
@@ -11,4 +12,11 @@ import dev.switchyard.core.worker.Task;
  * @param maxBytes the memory that the rows may take; past it, the answer is empty
  */
 public record Replay(
-        int partition, String version, Build build, Task.Scope scope, long asOfS, long grainS, long maxBytes) {}
+        int partition,
+        String version,
+        Build build,
+        Task.Scope scope,
+        long asOfS,
+        long grainS,
+        RowShare rows,
+        long maxBytes) {}

@@ -1,6 +1,7 @@
 package dev.switchyard.server.api;
 
 import dev.switchyard.client.BatchResult;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.Totals;
@@ -32,7 +33,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -62,7 +62,7 @@ final class FakeNode implements AutoCloseable {
                 call -> call[0].toString().startsWith("operator")
                         ? new Grant((String) call[0], Grant.Role.OPERATE, null)
                         : null);
-        answer("adjustmentsOf", Optional.of(List.of()));
+        answer("adjustmentsOf", new AdjustmentSpan.Page(List.of(), 0, false));
         answer("hasBackfillsOf", true);
         judgeAs(false, Verdict.ACCEPTED);
         HttpApi.Services services = new HttpApi.Services(

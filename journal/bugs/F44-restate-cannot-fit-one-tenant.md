@@ -1,0 +1,16 @@
+# `restate` stopped half way at one tenant with many rows
+
+**Found by** the tester of ramps, a model.
+
+**How it showed.** One tenant had 600,000 members of a distinct meter. Every run failed at its bucket, on any heap, and the tenants of later buckets were never put right.
+
+**Cause.** A piece could shrink to one bucket and no further.
+
+**Fix.** A bucket's rows are halved by hash (`RowShare`) until they fit, in the replay, the sealed rows and the adjustments alike. Each part is right by itself. A distinct meter's adjustment lists all its
+members, so the parts only note which of those meters differ, and those are then done whole.
+
+**What is left.** A distinct meter that differs, and alone does not fit a piece, cannot be restated. The command restates all else, names it, and exits 3. Recording it in parts would change what `state` means to every reader of adjustments.
+
+**Cost.** Each part replays the span's log again.
+
+**Test.** `RestateTest.oneTenantsRowsAreRestatedInPartsAndOnlyALargeDistinctMeterThatDiffersIsLeft`.

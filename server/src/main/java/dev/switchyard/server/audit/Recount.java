@@ -1,0 +1,196 @@
+package dev.switchyard.server.audit;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowRows;
+import dev.switchyard.core.rows.RowDifference;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.RowShare;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.rows.WindowTables;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.Task;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.RemoteAdjustments;
+import dev.switchyard.server.ledger.RowSink;
+import dev.switchyard.server.partition.Replay;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds how some sealed windows, computed again by one build, differ from their adjusted totals. It blocks its thread. */
+final class Recount {
+    private static final int LEAST_ADJUSTMENT_BYTES = 24 << 20;
+
+    /** Some rows of the windows within {@code span}, which is itself none. */
+    record Piece(Window span, BucketSet buckets, RowShare rows) {}
+
+    private final Restatement.Services node;
+    private final Settings settings;
+    private final RemoteAdjustments adjustments;
+    private final String version;
+    private final Build build;
+
+    Recount(Restatement.Services node, String version, Build build) {
+        this.node = node;
+        this.version = version;
+        this.build = build;
+        settings = node.settings();
+        adjustments = node.ledger().adjustments();
+    }
+
+    void requireSealed(Window span) {
+        for (long sizeS : settings.windowsS()) {
+            sealedRows(within(span, sizeS).toList(), Selection.NONE, RowShare.ALL);
+        }
+    }
+
+    /** By each window's place in the list. Throws {@link RowSink.TooLarge} if they pass the limit of a piece. */
+    private Map<Integer, List<Bytes>> sealedRows(List<Window> windows, Selection rows, RowShare share) {
+        Map<Integer, List<Bytes>> found = new HashMap<>();
+        RowSink sink = new RowSink() {
+            private long keptBytes;
+
+            @Override
+            public void add(int window, Bytes block) {
+                Bytes wanted = share.of(block);
+                keptBytes += wanted.length();
+                if (keptBytes > node.maxBytes()) {
+                    throw new TooLarge();
+                }
+                found.computeIfAbsent(window, added -> new ArrayList<>()).add(wanted);
+            }
+
+            @Override
+            public long limitBytes() {
+                return share.equals(RowShare.ALL) ? node.maxBytes() : Long.MAX_VALUE;
+            }
+        };
+        if (!windows.isEmpty()) {
+            node.ledger()
+                    .read(windows.get(0), windows.size(), rows, sink)
+                    .join()
+                    .forEach(read -> requireSealed(read.rows()));
+        }
+        return found;
+    }
+
+    private static void requireSealed(WindowRows read) {
+        WindowHeader header = read.header();
+        if (header == null || !header.sealed()) {
+            throw new Problem(409, read.window() + (read.expired() ? " has expired" : " is not sealed yet"));
+        }
+        if (read.origin() != Origin.OWN) {
+            throw new Problem(
+                    409, read.window() + " is from before this cluster was restored, so its events are not all here");
+        }
+    }
+
+    static Stream<Window> within(Window span, long sizeS) {
+        return Stream.iterate(
+                Window.containing(sizeS, span.startS() + sizeS - 1),
+                window -> window.endS() <= span.endS(),
+                window -> new Window(sizeS, window.endS()));
+    }
+
+    /**
+     * Throws {@link RowSink.TooLarge} if the piece does not fit.
+     *
+     * @param cutMeters hears of each differing member that is left out, since its meter's other members are not all here
+     */
+    List<AdjustmentBlock> differences(Piece piece, RemoteAdjustments.Cut cut, Consumer<RowReader> cutMeters) {
+        Map<Window, List<AdjustmentBlock>> earlier = adjustmentsOf(piece, 0, cut.newest());
+        WindowTables again = computeAgain(piece, cut);
+        List<AdjustmentBlock> found = new ArrayList<>();
+        long bytes = 0;
+        for (long sizeS : settings.windowsS()) {
+            List<Window> windows = within(piece.span, sizeS).toList();
+            Map<Integer, List<Bytes>> sealed = sealedRows(windows, new Selection(null, piece.buckets), piece.rows);
+            for (int i = 0; i < windows.size(); i++) {
+                Window window = windows.get(i);
+                RowTable adjusted = new RowTable();
+                sealed.getOrDefault(i, List.of()).forEach(adjusted::addAll);
+                earlier.getOrDefault(window, List.of()).forEach(block -> adjusted.addAll(block.rows()));
+                RowTable wanted = again.of(window);
+                Bytes changed = RowDifference.between(adjusted, wanted);
+                changed = piece.rows.cutsMeters() ? withoutMembers(changed, cutMeters) : changed;
+                for (AdjustmentBlock block : AdjustmentBlock.restated(window, version, changed, wanted)) {
+                    found.add(block);
+                    bytes += block.bytes();
+                }
+                if (bytes > node.maxBytes()) {
+                    throw new RowSink.TooLarge();
+                }
+            }
+        }
+        return found;
+    }
+
+    private static Bytes withoutMembers(Bytes rows, Consumer<RowReader> members) {
+        for (RowReader row = new RowReader(rows); row.next(); ) {
+            if (row.aggregate() == Aggregate.DISTINCT) {
+                members.accept(row);
+            }
+        }
+        return RowReader.rowsWhere(row -> row.aggregate() != Aggregate.DISTINCT, rows);
+    }
+
+    /** With just the backfilled events that the cut's adjustments hold, so that both sides count the same events. */
+    private WindowTables computeAgain(Piece piece, RemoteAdjustments.Cut cut) {
+        List<Replay> replays = IntStream.range(0, cut.cursors().size())
+                .mapToObj(partition -> new Replay(
+                        partition,
+                        version,
+                        build,
+                        new Task.Scope(piece.span, piece.buckets, cut.cursors().get(partition)),
+                        settings.sealsAtS(piece.span),
+                        settings.smallestS(),
+                        piece.rows,
+                        node.maxBytes()))
+                .toList();
+        WindowTables again = new WindowTables(settings.smallestS());
+        if (!node.replays().run(replays, again).join()) {
+            throw new RowSink.TooLarge();
+        }
+        return again;
+    }
+
+    Map<Window, List<AdjustmentBlock>> adjustmentsOf(Piece piece, long afterPosition, long throughPosition) {
+        List<AdjustmentBlock> found = new ArrayList<>();
+        for (long sizeS : settings.windowsS()) {
+            AdjustmentSpan left = new AdjustmentSpan(
+                    new Window(sizeS, piece.span.startS()),
+                    piece.span.endS(),
+                    new Selection(null, piece.buckets),
+                    afterPosition,
+                    throughPosition,
+                    null);
+            for (long bytes = 0; left != null; ) {
+                AdjustmentSpan.Page page = adjustments.firstPage(left).join();
+                for (AdjustmentBlock block : page.blocks()) {
+                    AdjustmentBlock wanted = block.narrowedTo(piece.rows.of(block.rows()));
+                    found.add(wanted);
+                    bytes += wanted.bytes();
+                }
+                if (bytes > Math.max(LEAST_ADJUSTMENT_BYTES, node.maxBytes())) {
+                    throw new RowSink.TooLarge();
+                }
+                left = left.after(page);
+            }
+        }
+        return found.stream().collect(Collectors.groupingBy(AdjustmentBlock::window));
+    }
+}
