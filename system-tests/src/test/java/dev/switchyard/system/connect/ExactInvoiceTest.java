@@ -69,6 +69,8 @@ class ExactInvoiceTest {
             CHILDREN.switchyard(
                     "sink", "postgres", "--database", postgres.url(), "--interval=0", "--dir", CLUSTER.dir());
             Process source = source();
+            // On a busy machine, its start could take longer than lateness.
+            TestCluster.await("the source reads", () -> CHILDREN.output(source).contains("Reading"));
             CompletableFuture<List<String>> sent = CompletableFuture.supplyAsync(this::produce);
             try {
                 rampTheWrongVersion();
