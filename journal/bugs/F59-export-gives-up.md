@@ -11,3 +11,5 @@ Found by the tester of connectors, a model.
 **Cost.** Behind a load balancer the probe may reach another node, and then the balancer's own timeout decides.
 
 **Test.** `HttpCallsTest.aLargeReplyIsAwaitedPastTheTimeoutWhileItsNodeIsAlive`.
+
+**Other ways.** The first fix wanted a 200 from the probe, and so gave up behind a proxy that passes only `/v1/` on. Any answer counts now.

@@ -146,9 +146,11 @@ final class HttpCalls {
         }
     }
 
+    /** Any answer will do, since a proxy may not pass this path on. */
     private boolean isAlive(HttpRequest probe) throws InterruptedException {
         try {
-            return http.send(probe, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+            http.send(probe, HttpResponse.BodyHandlers.discarding());
+            return true;
         } catch (IOException e) {
             return false;
         }

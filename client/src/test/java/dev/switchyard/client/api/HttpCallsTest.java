@@ -46,7 +46,7 @@ class HttpCallsTest {
     void aLargeReplyIsAwaitedPastTheTimeoutWhileItsNodeIsAlive() {
         CountDownLatch probes = new CountDownLatch(2);
         serve("/healthz", exchange -> {
-            exchange.sendResponseHeaders(200, -1);
+            exchange.sendResponseHeaders(404, -1); // As from a proxy that passes only the API on.
             probes.countDown();
         });
         serve("/rows", exchange -> {

@@ -7,15 +7,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
 
 /** Writes bookmarks in the background, one write at a time, so that no record waits for them. For the poll loop's thread. */
 final class BookmarkKeeper {
     private static final Duration BETWEEN_WRITES = Duration.ofMinutes(1);
 
     private final Topics topics;
-    private final Outage outage = new Outage("Kafka to take bookmarks");
+    private final Outage outage =
+            new Outage("Kafka to take bookmarks, which a start needs once the offsets have expired");
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private long dueNs = System.nanoTime();
 
@@ -27,7 +28,6 @@ final class BookmarkKeeper {
         dueNs = System.nanoTime();
     }
 
-    /** Throws if the last write failed in a way that waiting cannot mend. */
     void writeIfDue(Supplier<Map<TopicPartition, OffsetAndMetadata>> settled) {
         if (writing.isDone()) {
             writing.join();
@@ -55,8 +55,8 @@ final class BookmarkKeeper {
             topics.makeBookmarks();
             new Bookmarks(topics.settings()).write(settled);
             outage.end();
-        } catch (RetriableException e) {
-            outage.note(e.getMessage());
+        } catch (KafkaException e) {
+            outage.note(topics.settings().bookmarkTopic() + ": " + KafkaSource.describe(e));
         }
     }
 }

@@ -75,6 +75,12 @@ record Bookmarks(KafkaSettings settings) {
     private void take(ConsumerRecord<byte[], byte[]> record, Map<TopicPartition, OffsetAndMetadata> found) {
         try {
             Key key = Json.MAPPER.readValue(record.key(), Key.class);
+            if (record.value() == null) {
+                if (settings.group().equals(key.group())) {
+                    found.remove(new TopicPartition(key.topic(), key.partition()));
+                }
+                return;
+            }
             Value value = Json.MAPPER.readValue(record.value(), Value.class);
             if (value.format() != FORMAT) {
                 throw new IOException("its format is " + value.format());

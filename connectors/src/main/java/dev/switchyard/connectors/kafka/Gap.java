@@ -13,11 +13,12 @@ record Gap(TopicPartition partition, long from, long to) {
     }
 
     static Failure failure(List<Gap> gaps) {
-        return Failure.refused(("Kafka deleted records that were not read, and so never counted: %s. Send them again"
-                        + " from their origin if you can. To go on without them, add --accept-gap %s")
-                .formatted(
-                        gaps.stream().map(Gap::toString).collect(Collectors.joining(", ")),
-                        gaps.stream().map(Gap::name).collect(Collectors.joining(","))));
+        return Failure.refused(
+                ("Kafka deleted records past the group's last known offset, so they may never have counted:"
+                                + " %s. Check them against their origin. To go on without them, add --accept-gap %s")
+                        .formatted(
+                                gaps.stream().map(Gap::toString).collect(Collectors.joining(", ")),
+                                gaps.stream().map(Gap::name).collect(Collectors.joining(","))));
     }
 
     @Override

@@ -64,7 +64,7 @@ public final class KafkaSource {
         consumer = new KafkaConsumer<>(settings.forConsumer(), limit.forKeys(), limit);
         this.deliveries = deliveries;
         offsets = new Offsets(consumer);
-        places = new Places(consumer, offsets, settings);
+        places = new Places(consumer, offsets, topics);
         bookmarks = new BookmarkKeeper(topics);
     }
 
@@ -74,7 +74,7 @@ public final class KafkaSource {
         try (Admin admin = Admin.create(settings.forAdmin())) {
             Topics topics = new Topics(admin, settings);
             topics.prepare();
-            new StartingOffsets(admin, settings).bookmarkNewTopics();
+            new StartingOffsets(topics).bookmarkNewTopics();
             try (DeadLetters deadLetters = new DeadLetters(settings)) {
                 source = new KafkaSource(settings, topics, new Deliveries(sender, deadLetters));
                 return source.consume(stop);

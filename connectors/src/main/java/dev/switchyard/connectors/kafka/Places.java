@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Decides where each assigned partition is read from. A partition that the group has not read yet starts at offset 0
  * and not at its oldest record, so that whatever was deleted from it shows as a gap. For the poll loop's thread.
  */
-record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, KafkaSettings settings) {
+record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics) {
     static final OffsetAndMetadata FIRST = new OffsetAndMetadata(0);
 
     private static final Logger LOG = LoggerFactory.getLogger(Places.class);
@@ -47,10 +49,11 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, KafkaSettings 
     private void placeNew(Set<TopicPartition> partitions, Map<String, Uuid> topicIds, Duration timeout) {
         Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(partitions, timeout);
         boolean allKnown = partitions.stream().allMatch(partition -> committed.get(partition) != null);
-        Map<TopicPartition, OffsetAndMetadata> bookmarks = allKnown ? Map.of() : new Bookmarks(settings).read();
+        Map<TopicPartition, OffsetAndMetadata> bookmarks = allKnown ? Map.of() : bookmarks();
         // Deleting a group is a way to have it read everything again, unless it is set to skip history.
-        Map<TopicPartition, Long> oldest =
-                allKnown || settings.start() != null ? Map.of() : consumer.beginningOffsets(partitions, timeout);
+        Map<TopicPartition, Long> oldest = allKnown || topics.settings().start() != null
+                ? Map.of()
+                : consumer.beginningOffsets(partitions, timeout);
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata start = committed.get(partition);
             if (start == null) {
@@ -61,6 +64,19 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, KafkaSettings 
                 }
             }
             place(partition, topicIds.getOrDefault(partition.topic(), Uuid.ZERO_UUID), start);
+        }
+    }
+
+    /** None if the source may not use them. A start at offset 0 then passes over nothing. */
+    private Map<TopicPartition, OffsetAndMetadata> bookmarks() {
+        try {
+            topics.makeBookmarks();
+            return new Bookmarks(topics.settings()).read();
+        } catch (RetriableException e) {
+            throw e;
+        } catch (KafkaException e) {
+            LOG.debug("No bookmarks", e);
+            return Map.of();
         }
     }
 

@@ -15,7 +15,9 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,12 +30,14 @@ final class StartingOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(StartingOffsets.class);
     private static final String BY_DURATION = "by_duration:";
 
+    private final Topics known;
     private final Admin admin;
     private final KafkaSettings settings;
 
-    StartingOffsets(Admin admin, KafkaSettings settings) {
-        this.admin = admin;
-        this.settings = settings;
+    StartingOffsets(Topics known) {
+        this.known = known;
+        admin = known.admin();
+        settings = known.settings();
     }
 
     /** Null for the oldest record. */
@@ -57,14 +61,10 @@ final class StartingOffsets {
 
     /** A group that has offsets in every topic starts without its bookmarks, which the running source then writes. */
     void bookmarkNewTopics() {
-        Bookmarks bookmarks = new Bookmarks(settings);
         Set<String> topics = new HashSet<>(settings.topics());
         Replies.await(admin.listConsumerGroupOffsets(settings.group()).partitionsToOffsetAndMetadata())
                 .keySet()
                 .forEach(partition -> topics.remove(partition.topic()));
-        if (!topics.isEmpty()) {
-            bookmarks.read().keySet().forEach(partition -> topics.remove(partition.topic()));
-        }
         if (topics.isEmpty()) {
             return;
         }
@@ -73,7 +73,36 @@ final class StartingOffsets {
                 Replies.await(admin.describeTopics(topics).allTopicNames()).values()) {
             starts(topic).forEach((partition, at) -> starts.put(partition, Offsets.in(topic.topicId(), at)));
         }
-        bookmarks.write(starts);
+        try {
+            bookmark(starts, topics);
+        } catch (RetriableException e) {
+            throw e;
+        } catch (KafkaException e) {
+            // From offset 0 nothing is passed over, so it does not matter whether the group is new.
+            if (starts.values().stream().anyMatch(start -> start.offset() > 0)) {
+                throw Failure.refused(
+                        ("group '%s' has no offsets in %s, and only the topic %s can tell whether it is new"
+                                        + " or Kafka has forgotten it. Let the source create, read and write that topic, or set"
+                                        + " the group's offsets yourself (%s)")
+                                .formatted(
+                                        settings.group(), topics, settings.bookmarkTopic(), KafkaSource.describe(e)));
+            }
+        }
+    }
+
+    private void bookmark(Map<TopicPartition, OffsetAndMetadata> starts, Set<String> topics) {
+        known.makeBookmarks();
+        Bookmarks bookmarks = new Bookmarks(settings);
+        Set<String> fresh = new HashSet<>(topics);
+        bookmarks.read().keySet().forEach(partition -> fresh.remove(partition.topic()));
+        if (!fresh.isEmpty()) {
+            Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>(starts);
+            first.keySet().removeIf(partition -> !fresh.contains(partition.topic()));
+            bookmarks.write(first);
+            if (settings.start() != null) {
+                LOG.info("Group {} is new to {}, and skips history as auto.offset.reset says", settings.group(), fresh);
+            }
+        }
     }
 
     private Map<TopicPartition, OffsetAndMetadata> starts(TopicDescription topic) {
@@ -85,7 +114,6 @@ final class StartingOffsets {
             offsets.replaceAll((partition, oldest) -> new OffsetAndMetadata(oldest.offset()));
             return offsets;
         }
-        LOG.info("Group {} is new to {}, and skips history as auto.offset.reset says", settings.group(), topic.name());
         // The ends stand where no record is new enough for a duration. Read later, they could pass one that is.
         Map<TopicPartition, OffsetAndMetadata> offsets = find(partitions, OffsetSpec.latest());
         if (!(start instanceof OffsetSpec.LatestSpec)) {

@@ -42,16 +42,22 @@ record Topics(Admin admin, KafkaSettings settings) {
             }
         }
         makeDeadLetters();
-        makeBookmarks();
     }
 
     /** If it is missing. */
     void makeDeadLetters() {
-        make("the dead-letter topic", settings.deadLetterTopic(), Optional.empty(), Map.of());
+        try {
+            make(settings.deadLetterTopic(), Optional.empty(), Map.of());
+        } catch (RetriableException e) {
+            throw e;
+        } catch (KafkaException e) {
+            throw Failure.refused("cannot create the dead-letter topic '" + settings.deadLetterTopic() + "': "
+                    + KafkaSource.describe(e));
+        }
     }
 
     void makeBookmarks() {
-        make("the compacted topic", settings.bookmarkTopic(), Optional.of(1), COMPACTED);
+        make(settings.bookmarkTopic(), Optional.of(1), COMPACTED);
     }
 
     /** The ids of the topics that are read, but for those that are missing now. */
@@ -82,18 +88,14 @@ record Topics(Admin admin, KafkaSettings settings) {
         return Replies.await(admin.listTopics().names());
     }
 
-    private void make(String what, String name, Optional<Integer> partitions, Map<String, String> config) {
+    private void make(String name, Optional<Integer> partitions, Map<String, String> config) {
         try {
             if (!list().contains(name)) {
                 NewTopic topic = new NewTopic(name, partitions, copies()).configs(config);
                 Replies.await(admin.createTopics(List.of(topic)).all());
             }
-        } catch (RetriableException e) {
-            throw e;
         } catch (TopicExistsException e) {
             // Another copy was first.
-        } catch (KafkaException e) {
-            throw Failure.refused("cannot create " + what + " '" + name + "': " + KafkaSource.describe(e));
         }
     }
 }

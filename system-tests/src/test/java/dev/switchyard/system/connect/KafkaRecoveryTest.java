@@ -173,6 +173,21 @@ class KafkaRecoveryTest {
     }
 
     @Test
+    void withoutBookmarksAGroupStartsUnlessThatCouldPassOverRecords() throws Exception {
+        String noRoomForTheirName = "--dead-letters=" + "d".repeat(245);
+        broker.createTopic("bare", 1, Map.of());
+        produce("bare", 0, 5);
+
+        Process skipping = source("bare", "auto.offset.reset=latest", noRoomForTheirName);
+        assertThat(skipping.waitFor()).isEqualTo(1);
+        assertThat(CHILDREN.output(skipping)).contains("whether it is new or Kafka has forgotten it");
+
+        Process source = source("bare", "", noRoomForTheirName);
+        TestCluster.await("every record is settled", () -> !source.isAlive() || broker.settled("bare") == 5);
+        assertThat(stop(source)).contains("5 accepted");
+    }
+
+    @Test
     void aCompressedBacklogOfThreeTimesTheHeapIsCounted() throws Exception {
         broker.createTopic("packed", 2, Map.of());
         String padded = "1,\"note\":\"" + "x".repeat(20_000) + "\"";
