@@ -11,5 +11,8 @@
 
 **Cost.** An amount such as "1.50" takes a few more bytes of log. Events that are already in the log have no text.
 
+**Across the upgrade,** as the tester of this fix, a model, showed, "00042" is 42 before and "00042" after, so a span that holds both counts it twice. The old text is
+lost, so no reading can be right for both halves. The changelog has an upgrade step.
+
 **Test.** `CloudEventsTest.anAmountThatIsAStringKeepsItsSpellingUnlessTheNumberTellsIt` and `MetersTest.aStringInTheEventsValueIsTextAsInAnyOtherField`.
 The fuzz test's reference reading has the same rule, written with `BigDecimal`.

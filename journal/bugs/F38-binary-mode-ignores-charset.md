@@ -10,5 +10,6 @@
 A name that is no charset, such as `binary`, is ignored as before. JSON in UTF-16 that names no charset is refused.
 
 **A slip.** `Charset.isSupported` throws on a name that starts with an underscore, which ended `send` and the Kafka source. The tester of these fixes, a model, found it.
+It also found that UTF-8 with its mark, under a label of Latin-1, now billed 0. The mark wins.
 
 **Test.** `CloudEventsTest.dataThatIsSentAsBytesIsReadInItsCharset`.

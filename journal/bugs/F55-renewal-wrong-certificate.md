@@ -8,4 +8,6 @@
 
 **Fix.** A renewal keeps the names of the certificate that it replaces, unless others are given. A node makes the same check of host and dates whenever it loads one.
 
+**A slip.** A certificate whose time began a few seconds later was refused once and never looked at again, as the tester of this fix, a model, showed. It is now tried until it begins.
+
 **Test.** `RenewalTest`.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateNotYetValidException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,8 @@ public final class NodeTls {
     private final String host;
     private volatile Loaded loaded;
     private List<String> seen;
+    /** Whether the files last seen hold a certificate whose time has yet to begin. */
+    private boolean early;
 
     private record Loaded(SslContext server, SslContext mutualServer, SslContext mutualClient, Instant expires) {}
 
@@ -59,15 +62,20 @@ public final class NodeTls {
     /** Takes up changed files for new connections. While they are half copied, the old ones stay in use. */
     public synchronized void refresh() {
         List<String> now = contents();
-        if (now.equals(seen)) {
+        boolean changed = !now.equals(seen);
+        if (!changed && !early) {
             return;
         }
         seen = now;
+        early = false;
         try {
             loaded = load();
             LOG.info("Now using the certificate in {}, which ends at {}", folder, expires());
         } catch (IOException e) {
-            LOG.warn("Keeping the certificate in use: {}", e.getMessage());
+            early = e.getCause() instanceof CertificateNotYetValidException;
+            if (changed) {
+                LOG.warn("Keeping the certificate in use: {}", e.getMessage());
+            }
         }
     }
 

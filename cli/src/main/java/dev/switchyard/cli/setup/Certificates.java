@@ -91,6 +91,10 @@ public final class Certificates {
 
     /** Makes or replaces a node's key and certificate, and first the authority if there is none. */
     public void issue(String node, Collection<String> hosts, Duration lifetime) throws IOException {
+        issue(node, hosts, Instant.now().minus(BACKDATING), lifetime);
+    }
+
+    void issue(String node, Collection<String> hosts, Instant validFrom, Duration lifetime) throws IOException {
         try {
             if (!Files.exists(caFile())) {
                 createAuthority();
@@ -100,7 +104,7 @@ public final class Certificates {
                     new JcaPEMKeyConverter().getPrivateKey(read(folder.resolve(CA_KEY), PrivateKeyInfo.class));
             KeyPair keys = newKeys();
             X509v3CertificateBuilder certificate =
-                    draft(authority.getSubject(), new X500Name("CN=" + node), keys.getPublic(), lifetime);
+                    draft(authority.getSubject(), new X500Name("CN=" + node), keys.getPublic(), validFrom, lifetime);
             addNodeExtensions(certificate, authority, hosts);
             write(folderOf(node).resolve(CA), authority);
             write(folderOf(node).resolve(NODE_KEY), new JcaPKCS8Generator(keys.getPrivate(), null));
@@ -113,7 +117,8 @@ public final class Certificates {
     private void createAuthority() throws IOException, GeneralSecurityException, OperatorCreationException {
         KeyPair keys = newKeys();
         X500Name name = new X500Name("CN=Switchyard " + UUID.randomUUID());
-        X509v3CertificateBuilder certificate = draft(name, name, keys.getPublic(), CA_LIFETIME)
+        X509v3CertificateBuilder certificate = draft(
+                        name, name, keys.getPublic(), Instant.now().minus(BACKDATING), CA_LIFETIME)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
         write(folder.resolve(CA_KEY), new JcaPKCS8Generator(keys.getPrivate(), null));
@@ -139,13 +144,14 @@ public final class Certificates {
                         new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()));
     }
 
-    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration lifetime)
+    private static X509v3CertificateBuilder draft(
+            X500Name issuer, X500Name subject, PublicKey key, Instant validFrom, Duration lifetime)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(127, new SecureRandom()),
-                        Date.from(now.minus(BACKDATING)),
+                        Date.from(validFrom),
                         Date.from(now.plus(lifetime)),
                         subject,
                         key)

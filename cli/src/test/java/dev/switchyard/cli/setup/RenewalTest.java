@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class RenewalTest {
@@ -45,6 +46,23 @@ class RenewalTest {
 
         certificates.issue("a", List.of("10.0.0.22"), Duration.ofDays(100));
         tls.refresh();
+        assertThat(tls.expires()).isAfter(first);
+    }
+
+    @Test
+    @Timeout(30)
+    void aCertificateWhoseTimeHasYetToBeginIsTakenUpOnceItHas() throws Exception {
+        Certificates certificates = new Certificates(folder);
+        certificates.issue("a", List.of("10.0.0.1"), Duration.ofDays(1));
+        NodeTls tls = new NodeTls(certificates.folderOf("a"), "10.0.0.1");
+        Instant first = tls.expires();
+
+        certificates.issue("a", List.of("10.0.0.1"), Instant.now().plusSeconds(2), Duration.ofDays(100));
+        while (tls.expires().equals(first)) {
+            tls.refresh();
+            Thread.sleep(50);
+        }
+
         assertThat(tls.expires()).isAfter(first);
     }
 

@@ -34,7 +34,9 @@ final class OpaqueData {
     }
 
     static Bytes toUtf8(byte[] content, @Nullable Charset charset) throws CharacterCodingException {
-        return charset == null || charset.equals(UTF_8)
+        // Some HTTP clients label any text as Latin-1, so the mark of UTF-8 is the better witness.
+        boolean marked = Text.withoutByteOrderMark(Bytes.of(content)).length() < content.length;
+        return charset == null || charset.equals(UTF_8) || marked
                 ? Bytes.of(content)
                 : Bytes.utf8(
                         charset.newDecoder().decode(ByteBuffer.wrap(content)).toString());

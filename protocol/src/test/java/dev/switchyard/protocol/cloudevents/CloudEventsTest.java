@@ -335,6 +335,14 @@ class CloudEventsTest {
                 .isEqualTo("7");
     }
 
+    @Test
+    void theMarkOfUtf8OutweighsAnotherCharset() {
+        assertThat(only(binary("text/plain; charset=ISO-8859-1", "\uFEFF{\"value\":5}".getBytes(UTF_8)))
+                        .value()
+                        .toBigDecimal())
+                .isEqualTo("5");
+    }
+
     private static DecodedEvents binary(String contentType, byte[] data) {
         return CloudEvents.decodeBinary(
                 Map.of("id", "a", "source", "s", "subject", "t", "type", "m", "time", TIME).entrySet().stream()
