@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 
 /**
@@ -18,9 +17,10 @@ import java.util.function.Function;
  * leaves nothing half written.
  */
 public record WindowText(Window window, WindowState state, List<String> lines) {
-    public static WindowText read(ClusterApi api, Window window, Function<Row, String> format) {
+    public static WindowText read(
+            ClusterApi api, Window window, Map<String, String> query, Function<Row, String> format) {
         List<String> lines = new ArrayList<>();
-        WindowState state = api.streamWindow(window, Map.of(), Duration.ZERO, () -> {
+        WindowState state = api.streamWindow(window, query, Duration.ZERO, () -> {
             lines.clear();
             return row -> lines.add(format.apply(row));
         });
@@ -35,11 +35,12 @@ public record WindowText(Window window, WindowState state, List<String> lines) {
         return asOf(window, state);
     }
 
-    /** Of a window that is known to be final. */
+    /** Of a window that is known to be final, or incomplete. */
     public static Instant asOf(Window window, WindowState state) {
-        if (!state.isFinal()) {
+        Instant asOf = state.asOf();
+        if (asOf == null) {
             throw Failure.unknown("window " + window + " was final, but now reads as pending");
         }
-        return Objects.requireNonNull(state.asOf());
+        return asOf;
     }
 }

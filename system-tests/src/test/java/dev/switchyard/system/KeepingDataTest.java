@@ -63,6 +63,7 @@ class KeepingDataTest {
                     .as("kept for ever, as they were")
                     .isEmpty();
             whatWasNotSavedIsNeverFinal(user);
+            theOutageIsExportedOnlyOnRequest(fresh);
             newWindowsFollowInTheFeed(
                     user, Instant.parse(restored.get("complete_from").asText()));
             assertThat(fresh.run("backup", file).exits(1).stderr()).contains("another cluster");
@@ -165,6 +166,20 @@ class KeepingDataTest {
         assertThat(user.get(usage + "&incomplete=true").get("status").asText()).isEqualTo("incomplete");
         assertThat(user.statusOf(ClusterApi.path(Window.containing(4, rampedS)) + "/audit"))
                 .isEqualTo(409);
+    }
+
+    private void theOutageIsExportedOnlyOnRequest(TestCluster fresh) {
+        Instant from = Instant.ofEpochSecond(Window.containing(4, firstS).startS());
+        Instant to = Instant.ofEpochSecond(Window.containing(4, lostS).endS());
+        assertThat(fresh.run("export", "--from", from, "--to", to).exits(1).stderr())
+                .contains("--allow-incomplete");
+        for (String shape : List.of("--zone=UTC", "--window=4s")) {
+            var done = fresh.run("export", "--from", from, "--to", to, shape, "--allow-incomplete", "--wait=30s")
+                    .exits(0);
+            assertThat(done.stdout()).contains("tenant-7");
+            assertThat(done.stderr())
+                    .contains("incomplete window", Window.containing(4, lostS).toString());
+        }
     }
 
     private void newWindowsFollowInTheFeed(HttpUser user, Instant completeFrom) {

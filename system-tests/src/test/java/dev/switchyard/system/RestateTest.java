@@ -199,6 +199,9 @@ class RestateTest {
         biller.backfill(List.of(event("second", Instant.parse("2021-01-01T00:00:00Z"), 1)));
         biller.awaitAdjustments("second", 2);
         CLUSTER.done("backup", file);
+        assertThat(new HttpUser(CLUSTER.api()).statusOf("/v1/backup/windows?after=0"))
+                .as("as an older command asks, which would leave the adjustments out")
+                .isEqualTo(409);
         List<Adjustments.Adjustment> saved = biller.adjustments(null);
         Window restated = Window.containing(
                 10, biller.adjustments("tenant-0").get(0).start().getEpochSecond());

@@ -111,7 +111,10 @@ public final class BackupCommand extends ClusterCommand {
         try {
             for (long before = -1; before < written.windows(); ) {
                 before = written.windows();
-                api.download("/v1/backup/windows?after=" + written.position() + "&through=" + throughPosition, page);
+                api.download(
+                        "/v1/backup/windows?format=" + BackupFormat.FORMAT + "&after=" + written.position()
+                                + "&through=" + throughPosition,
+                        page);
                 append(page, draft);
             }
         } finally {

@@ -119,7 +119,13 @@ public final class ClusterApi {
 
     /** The windows of one size that start in {@code [from, to)}. */
     public Usage usage(String tenant, long sizeS, Instant from, Instant to) {
-        String query = "?window=" + Durations.format(sizeS) + "&from=" + from + "&to=" + to;
+        return usage(tenant, sizeS, from, to, false);
+    }
+
+    /** @param incomplete whether to take windows that may have lost events before a restore */
+    public Usage usage(String tenant, long sizeS, Instant from, Instant to, boolean incomplete) {
+        String query = "?window=" + Durations.format(sizeS) + "&from=" + from + "&to=" + to
+                + (incomplete ? "&incomplete=true" : "");
         return readLarge(
                 "/v1/tenants/" + escape(tenant) + "/usage" + query,
                 Duration.ZERO,

@@ -10,6 +10,7 @@ import dev.switchyard.cli.Text;
 import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Restating;
+import dev.switchyard.protocol.Window;
 import dev.switchyard.raft.Disk;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -78,6 +80,9 @@ public final class ExportCommand implements Subcommand {
     @Option(names = "--allow-unsealed", description = "Also take final windows that late events can still change.")
     private boolean allowUnsealed;
 
+    @Option(names = "--allow-incomplete", description = "Also take windows that may have lost events before a restore.")
+    private boolean allowIncomplete;
+
     @Option(names = "--wait", paramLabel = "TIME", description = "How long to wait for windows that are not ready.")
     private Duration wait = Duration.ZERO;
 
@@ -126,18 +131,22 @@ public final class ExportCommand implements Subcommand {
             throw Failure.wrongCall("--allow-unsealed needs --window, whose rows say whether they are sealed");
         }
         Span span = size == null ? null : new Span(size.toSeconds(), chosen.from(), chosen.to());
-        Reads reads = new Reads(cluster.api(), tenant);
+        Reads reads = new Reads(cluster.api(), tenant, allowIncomplete);
         List<Span> spans = span == null
                 ? chosen.tiles(ClusterFacts.of(reads.api()).settings().windowsS())
                 : List.of(span);
         // The first wait lets the windows' states be read, and the second covers what came meanwhile.
         awaitBackfills(reads);
-        reads.await(spans, allowUnsealed, wait);
+        SortedSet<Window> incomplete = reads.await(spans, allowUnsealed, wait);
+        if (!incomplete.isEmpty()) {
+            out.note("WARNING: events may be missing from " + Text.count(incomplete.size(), "incomplete window")
+                    + ", the first " + incomplete.first() + " and the last " + incomplete.last() + ".");
+        }
         awaitBackfills(reads);
         Restating before =
                 Restating.now(reads.api(), chosen.from(), chosen.to()).awaitFinished(wait);
         Export export = span == null
-                ? new PeriodExport(reads.api(), spans, tenant, chosenFormat())
+                ? new PeriodExport(reads, spans, tenant, chosenFormat())
                 : new WindowExport(reads, span, tenant, chosenFormat());
         return writer -> {
             Export.Summary summary = export.writeTo(writer);
@@ -178,9 +187,9 @@ public final class ExportCommand implements Subcommand {
                 new OutputStreamWriter(Channels.newOutputStream(channel), UTF_8.newEncoder()), BUFFER_CHARS);
     }
 
-    private static String describe(Export.Summary summary) {
+    private String describe(Export.Summary summary) {
         String caveat = summary.unsealed() == 0
-                ? "All windows are sealed."
+                ? allowIncomplete ? "No window can change any more." : "All windows are sealed."
                 : "Late events can still change " + Text.count(summary.unsealed(), "window") + ".";
         return "Exported " + Text.count(summary.rows(), "row") + " from " + Text.count(summary.windows(), "window")
                 + ". " + caveat;

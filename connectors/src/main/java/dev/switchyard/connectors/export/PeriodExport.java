@@ -30,7 +30,7 @@ final class PeriodExport implements Export {
 
     private static final int TOO_LARGE = 413;
 
-    private final ClusterApi api;
+    private final Reads reads;
     private final List<Span> spans;
     private final @Nullable String tenant;
     private final ExportFormat format;
@@ -40,8 +40,8 @@ final class PeriodExport implements Export {
     private record Range(int from, int to, @Nullable RowTable merged) {}
 
     /** @param spans consecutive */
-    PeriodExport(ClusterApi api, List<Span> spans, @Nullable String tenant, ExportFormat format) {
-        this.api = api;
+    PeriodExport(Reads reads, List<Span> spans, @Nullable String tenant, ExportFormat format) {
+        this.reads = reads;
         this.spans = spans;
         this.tenant = tenant;
         this.format = format;
@@ -102,9 +102,10 @@ final class PeriodExport implements Export {
     /** Returns whether the rows fit. One bucket or tenant with too many adjustments is read in shorter spans. */
     private boolean add(Span part, String query, boolean divisible, RowTable table) {
         String path = ClusterApi.path(part.window(0)) + "/adjusted-rows?windows=" + part.windows() + "&" + query
+                + (reads.allowIncomplete() ? "&incomplete=true" : "")
                 + (divisible ? "&most_bytes=" + BYTES_A_RANGE / 2 : "");
         try {
-            table.addAll(Bytes.of(api.getBytes(path)));
+            table.addAll(Bytes.of(reads.api().getBytes(path)));
             return !divisible || table.memoryBytes() <= BYTES_A_RANGE;
         } catch (ApiException e) {
             if (e.status() != TOO_LARGE || (!divisible && part.windows() == 1)) {

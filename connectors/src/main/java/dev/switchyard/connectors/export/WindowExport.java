@@ -73,7 +73,7 @@ final class WindowExport implements Export {
                 if (next < span.windows() && ahead.size() < WINDOWS_READ_AHEAD) {
                     Window window = span.window(next++);
                     ahead.add(CompletableFuture.supplyAsync(
-                            () -> WindowText.read(reads.api(), window, format::rowPart), readers));
+                            () -> WindowText.read(reads.api(), window, reads.query(), format::rowPart), readers));
                 } else {
                     write(out, Reads.result(ahead.remove()));
                 }
@@ -87,7 +87,7 @@ final class WindowExport implements Export {
         String shared = format.windowPart(text);
         windowParts.put(text.start(), shared);
         text.lines().forEach(line -> write(out, shared, line));
-        unsealed += text.state().sealed() ? 0 : 1;
+        unsealed += text.state().isFinal() && !text.state().sealed() ? 1 : 0;
     }
 
     private void write(Writer out, Adjustment adjustment) {

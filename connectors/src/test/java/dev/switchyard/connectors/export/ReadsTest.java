@@ -30,7 +30,8 @@ class ReadsTest {
     private final Reads reads = new Reads(
             new ClusterApi(new Endpoints(
                     List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort())), "token", null)),
-            "acme");
+            "acme",
+            false);
 
     ReadsTest() throws IOException {
         node.createContext("/", exchange -> reply(exchange, 403, "{}"));

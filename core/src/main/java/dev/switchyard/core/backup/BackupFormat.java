@@ -26,7 +26,7 @@ public final class BackupFormat {
     public static final int PAGE_BYTES = 2 << 20;
 
     /** The second added adjustments, and the third an era's holds and the count of logs that are ahead. */
-    private static final int FORMAT = 3;
+    public static final int FORMAT = 3;
 
     private static final byte[] MAGIC = "switchyard backup\n".getBytes(UTF_8);
     static final int PREAMBLE_BYTES = MAGIC.length + 1;

@@ -40,9 +40,10 @@ public final class BackupRoutes {
                 Route.get(
                                 "/v1/backup/windows",
                                 Access.READ_ALL,
-                                request -> page(request, ledger::frames)
+                                request -> requireFormat(request)
+                                        .thenCompose(fit -> page(request, ledger::frames))
                                         .thenCompose(page -> inPartsIfLarge(page, request, reads)))
-                        .withQuery("after", "through"),
+                        .withQuery("after", "through", "format"),
                 Route.get("/v1/backup/adjustments", Access.READ_ALL, request -> page(request, adjustments::frames))
                         .withQuery("after", "through"),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
@@ -64,6 +65,23 @@ public final class BackupRoutes {
         int logsAhead = (int) duesS.stream().filter(dueS -> dueS > sealedS).count();
         return Response.json(new BackupRecord.Start(
                 charter.clusterId(), charter.settings(), link.retention(), history, cut.newest(), logsAhead));
+    }
+
+    /** An older command leaves out what it does not know, and calls its file whole. All of them ask for windows. */
+    private CompletableFuture<Void> requireFormat(Request request) {
+        if (request.number("format", 0, Integer.MAX_VALUE, 0) >= BackupFormat.FORMAT) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return ledger.history().thenAcceptBoth(adjustments.cut(), (history, cut) -> {
+            boolean holds = history.stream()
+                    .flatMap(each -> each.eras().stream())
+                    .anyMatch(era -> !era.holds().isEmpty());
+            if (holds || cut.newest() > 0) {
+                throw new Problem(
+                        409,
+                        "this backup command is older than the cluster, and could leave part of its history out; upgrade it");
+            }
+        });
     }
 
     private static CompletableFuture<Response> page(

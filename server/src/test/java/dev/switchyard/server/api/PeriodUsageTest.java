@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.http.HttpLimits;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.WindowRead;
+import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +49,28 @@ class PeriodUsageTest {
         node.answers.put(
                 "read",
                 call -> CompletableFuture.completedFuture(read((Window) call[0], (int) call[1], (RowSink) call[3])));
+        node.answers.put("window", call -> {
+            Window window = (Window) call[0];
+            return CompletableFuture.completedFuture(
+                    new WindowRows(window, header(window), false, Origin.OWN, List.of()).view(Epoch.first("v1")));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1970-01-01T00:00:01Z", "2026-12-15T00:00:00Z"})
+    void theTotalSoFarNeverRestsOnTheNodesOwnLogTime(Instant heard) throws IOException {
+        String december = USAGE + "period=2026-12&so_far=true";
+        JsonNode right = client.get(december).json();
+        assertThat(right.get("sealed").asBoolean()).isTrue();
+        node.answers.put("timeline", call -> Timeline.EMPTY.withTick(heard.getEpochSecond()));
+        node.answer("summary", Json.MAPPER.convertValue(Map.of("time_s", committedS), LedgerSummary.class));
+
+        assertThat(client.get(december).json()).isEqualTo(right);
+
+        node.answers.put(
+                "window",
+                call -> CompletableFuture.failedFuture(new RpcException(RpcException.Kind.NOT_LEADER, "no leader")));
+        assertThat(client.get(december).status()).isEqualTo(503);
     }
 
     @Test
@@ -139,16 +165,21 @@ class PeriodUsageTest {
         List<WindowRead> reads = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             Window window = new Window(first.sizeS(), first.startS() + index * first.sizeS());
-            WindowHeader header = null;
-            if (FakeNode.SETTINGS.closesAtS(window) <= committedS) {
-                long sealsAtS = FakeNode.SETTINGS.sealsAtS(window);
-                header = new WindowHeader(
-                        window, 1, sealsAtS <= committedS, Math.min(sealsAtS, committedS), 1, 1, List.of(), Map.of());
+            WindowHeader header = header(window);
+            if (header != null) {
                 sink.add(index, rows(window.sizeS()));
             }
             reads.add(new WindowRead(new WindowRows(window, header, false, Origin.OWN, List.of()), Epoch.first("v1")));
         }
         return reads;
+    }
+
+    private @Nullable WindowHeader header(Window window) {
+        long sealsAtS = FakeNode.SETTINGS.sealsAtS(window);
+        return FakeNode.SETTINGS.closesAtS(window) > committedS
+                ? null
+                : new WindowHeader(
+                        window, 1, sealsAtS <= committedS, Math.min(sealsAtS, committedS), 1, 1, List.of(), Map.of());
     }
 
     private static Bytes rows(long sum) {

@@ -34,7 +34,7 @@ public final class AdjustedRowsRoute {
 
     public Route route(RowReads reads) {
         return Route.get("/v1/windows/{size}/{start}/adjusted-rows", Access.READ, request -> read(request, reads))
-                .withQuery("tenant", "buckets", "windows", "most_bytes");
+                .withQuery("tenant", "buckets", "windows", "most_bytes", "incomplete");
     }
 
     private CompletableFuture<Response> read(Request request, RowReads reads) {
@@ -49,12 +49,13 @@ public final class AdjustedRowsRoute {
                 window.startS(),
                 window.startS() + window.sizeS() * request.number("windows", 1, MAX_WINDOWS, 1));
         long mostBytes = request.number("most_bytes", 0, Long.MAX_VALUE, Long.MAX_VALUE);
+        boolean incomplete = request.flag("incomplete");
         return SpanAdjustments.survey(
                         ledger::adjustmentsOf,
                         List.of(all),
                         rows,
                         () -> new Problem(413, "too many restated rows: ask for fewer buckets or windows"))
                 .thenCompose(found -> reads.answer(
-                        request, () -> new AdjustedSumQuery(all, rows, mostBytes, found, found.newRows())));
+                        request, () -> new AdjustedSumQuery(all, rows, mostBytes, incomplete, found, found.newRows())));
     }
 }

@@ -22,7 +22,12 @@ import java.util.concurrent.Executor;
  * @param mostBytes what its reader has room for
  */
 record AdjustedSumQuery(
-        WindowRun span, Selection rows, long mostBytes, SpanAdjustments adjustments, AdjustedRows adjusted)
+        WindowRun span,
+        Selection rows,
+        long mostBytes,
+        boolean incompleteWanted,
+        SpanAdjustments adjustments,
+        AdjustedRows adjusted)
         implements RowReads.Query {
 
     @Override
@@ -66,7 +71,7 @@ record AdjustedSumQuery(
     @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
         for (WindowRead window : windows) {
-            WindowHeader header = WindowReply.headerOf(window.rows(), false);
+            WindowHeader header = WindowReply.headerOf(window.rows(), incompleteWanted);
             if (header == null || !header.sealed()) {
                 throw new Problem(409, "the window " + window.rows().window() + " is not sealed");
             }

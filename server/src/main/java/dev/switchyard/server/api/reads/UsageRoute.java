@@ -14,6 +14,7 @@ import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.transport.Futures;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -63,12 +64,29 @@ public final class UsageRoute {
                     (int) span.count(),
                     totals -> new UsageQuery(span, Selection.of(tenant), incomplete, totals));
         }
-        long closedS = Window.containing(sizeS, logTimeS.getAsLong() - settings.graceS())
+        PeriodQuery.Asked asked = new PeriodQuery.Asked(tenant, span.fromS(), span.toS(), soFar, incomplete);
+        return soFar
+                ? endSoFarS(span).thenCompose(endS -> period(request, asked, endS))
+                : period(request, asked, span.toS());
+    }
+
+    /** This node's log time may be old, so the span ends early only where the ledger confirms that it is pending. */
+    private CompletableFuture<Long> endSoFarS(WindowRun span) {
+        long guessS = closedS(logTimeS.getAsLong());
+        if (guessS >= span.toS()) {
+            return CompletableFuture.completedFuture(span.toS());
+        }
+        Window next = new Window(settings.smallestS(), Math.max(span.fromS(), guessS));
+        return ledger.window(next, Selection.NONE, Duration.ZERO)
+                .thenCompose(view -> view.header() == null && !view.expired()
+                        ? CompletableFuture.completedFuture(guessS)
+                        : ledger.summary().thenApply(summary -> Math.min(span.toS(), closedS(summary.timeS()))));
+    }
+
+    /** The end of the last smallest window that can be final at that log time. */
+    private long closedS(long timeS) {
+        return Window.containing(settings.smallestS(), timeS - settings.graceS())
                 .startS();
-        return period(
-                request,
-                new PeriodQuery.Asked(tenant, span.fromS(), span.toS(), soFar, incomplete),
-                soFar ? Math.min(span.toS(), closedS) : span.toS());
     }
 
     /** Each try that meets a pending window is followed by one with smaller windows in its place, or none. */

@@ -93,7 +93,7 @@ class AdjustedSumQueryTest {
                         Selection.ALL,
                         () -> Problem.badRequest("too many"))
                 .join();
-        return new AdjustedSumQuery(SPAN, Selection.ALL, Long.MAX_VALUE, found, found.newRows());
+        return new AdjustedSumQuery(SPAN, Selection.ALL, Long.MAX_VALUE, false, found, found.newRows());
     }
 
     private static Bytes users(int page) {
