@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Messages between a node and its worker process, over the worker's standard input and output. */
 public final class Pipe {
-    /** Of entries, for each run. */
-    public static final int MAX_UNCREDITED_BYTES = 8 << 20;
+    static final int LEAST_UNCREDITED_BYTES = 256 * 1024;
+
+    private static final int MOST_UNCREDITED_BYTES = 8 << 20;
+    private static final int UNCREDITED_BYTES_OF_ALL = 48 << 20;
 
     private static final int BUFFER_BYTES = 64 * 1024;
     /** Set in a message's kind if its body is in the {@link SharedBuffer}, and only its place follows. */
@@ -67,6 +69,12 @@ public final class Pipe {
     public Pipe(InputStream in, OutputStream out) {
         this.in = new DataInputStream(new BufferedInputStream(in, BUFFER_BYTES));
         this.out = new DataOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
+    }
+
+    /** Of entries, for each of a worker's runs. They wait in its heap. */
+    public static int maxUncreditedBytes(int runs) {
+        int share = UNCREDITED_BYTES_OF_ALL / Math.max(1, runs);
+        return Math.max(LEAST_UNCREDITED_BYTES, Math.min(MOST_UNCREDITED_BYTES, share));
     }
 
     void receiveThrough(SharedBuffer buffer) {

@@ -18,27 +18,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One thread of a worker, and the runs that it owns. The node's credit bounds its queue. */
 final class Runner implements Runnable {
-    private static final int CREDIT_BYTES = Pipe.MAX_UNCREDITED_BYTES / 4;
+    private static final int CREDIT_BYTES = Pipe.LEAST_UNCREDITED_BYTES / 2;
     private static final int MAX_PARTS = 8;
     private static final int ERROR_CHARS = 1000;
-
-    /** For the rows of all runs together. A table that doubles needs three times its size for a moment. */
-    private static final long ROW_BYTES = Runtime.getRuntime().maxMemory() / 5;
-
-    /** Rows that are spilled and then added to again are committed twice, so a run among many still gets this. */
-    private static final long LEAST_ROW_BYTES = ROW_BYTES / 3;
 
     private static final class Run {
         final Task task;
         final Computation computation;
         long uncreditedBytes;
+        long rowBytes;
 
         Run(Task task, Computation computation) {
             this.task = task;
@@ -49,7 +43,7 @@ final class Runner implements Runnable {
     private record Order(Message message, List<Message> entries) {}
 
     private final WorkerMessages.Setup setup;
-    private final AtomicInteger allRuns;
+    private final RowBudget budget;
     private final JobThreads threads;
     private final Consumer<Message> out;
     private final BlockingQueue<Order> queue = new LinkedBlockingQueue<>();
@@ -66,10 +60,10 @@ final class Runner implements Runnable {
     private int seenOffset;
     private int stillFor;
 
-    /** @param allRuns counts the runs of all the worker's threads */
-    Runner(WorkerMessages.Setup setup, JobLoader jobs, AtomicInteger allRuns, Consumer<Message> out) {
+    /** @param budget shared by all the worker's threads */
+    Runner(WorkerMessages.Setup setup, JobLoader jobs, RowBudget budget, Consumer<Message> out) {
         this.setup = setup;
-        this.allRuns = allRuns;
+        this.budget = budget;
         this.out = out;
         // The other half is for the node, whose acks come first.
         int maxParts = Math.max(1, Math.min(MAX_PARTS, Runtime.getRuntime().availableProcessors() / 2));
@@ -118,18 +112,18 @@ final class Runner implements Runnable {
         String build = setup.build().id();
         Computation computation =
                 new Computation(setup.settings(), task, open.from(), threads, build, Computation.CHUNK_BYTES, commits);
-        computation.spillTo(new Spill(() -> Math.max(LEAST_ROW_BYTES, ROW_BYTES / allRuns.get()), ScratchFile::new));
+        computation.spillTo(new Spill(budget::limitOfARun, ScratchFile::new));
         computation.reportFloodsTo(
                 tenant -> out.accept(new Message(Kind.FLOOD, task.attempt(), 0, Bytes.utf8(tenant))));
         end(task.attempt());
         runs.put(task.attempt(), new Run(task, computation));
-        allRuns.incrementAndGet();
+        budget.open();
     }
 
     private void end(long attempt) {
         Run run = runs.remove(attempt);
         if (run != null) {
-            allRuns.decrementAndGet();
+            budget.close(run.rowBytes);
             run.computation.close();
         }
     }
@@ -143,6 +137,9 @@ final class Runner implements Runnable {
         running = run;
         try {
             run.computation.apply(entry.number(), entry.body());
+            long rowBytes = run.computation.memoryBytes();
+            budget.add(rowBytes - run.rowBytes);
+            run.rowBytes = rowBytes;
         } catch (Throwable e) {
             WorkerMain.freeReserveOn(e);
             if (!reportStuck(describe(e))) {

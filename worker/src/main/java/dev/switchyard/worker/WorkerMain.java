@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -102,8 +101,9 @@ public final class WorkerMain {
             send(new Message(Kind.LOAD_ERROR, 0, 0, Bytes.of(why.getBytes(UTF_8))));
             return;
         }
-        AtomicInteger allRuns = new AtomicInteger();
-        Runners runners = new Runners(() -> new Runner(setup, jobs, allRuns, this::send));
+        // A table that doubles needs three times its size for a moment.
+        RowBudget budget = new RowBudget(Runtime.getRuntime().maxMemory() / 5);
+        Runners runners = new Runners(() -> new Runner(setup, jobs, budget, this::send));
         loaded.complete(runners);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> exits(runners.all())));
         new Thread(new Watchdog(runners.all(), this::hangs, this::beat), "watchdog").start();

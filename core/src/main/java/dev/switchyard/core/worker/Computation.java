@@ -83,6 +83,11 @@ public final class Computation implements LogReader.Listener {
         onFlood = listener;
     }
 
+    /** What its rows take. Between entries only. */
+    public long memoryBytes() {
+        return parts.stream().mapToLong(ComputationPart::memoryBytes).sum();
+    }
+
     public void close() {
         parts.forEach(part -> part.drain(Long.MAX_VALUE, null));
     }

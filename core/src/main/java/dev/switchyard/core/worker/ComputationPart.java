@@ -80,12 +80,16 @@ final class ComputationPart {
 
     private void keepWithin(Spill room) {
         long limitBytes = room.limitBytes().getAsLong();
-        while (tallies().mapToLong(Tally::memoryBytes).sum() > limitBytes) {
+        while (memoryBytes() > limitBytes) {
             tallies()
                     .max(Comparator.comparingLong(Tally::memoryBytes))
                     .orElseThrow()
                     .spill(room.files().get());
         }
+    }
+
+    long memoryBytes() {
+        return tallies().mapToLong(Tally::memoryBytes).sum();
     }
 
     private Stream<Tally> tallies() {

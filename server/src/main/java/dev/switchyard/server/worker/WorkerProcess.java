@@ -140,7 +140,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
 
     @Override
     public int maxUncreditedBytes() {
-        return Pipe.MAX_UNCREDITED_BYTES;
+        return Pipe.maxUncreditedBytes(runs.size());
     }
 
     private void send(Kind kind, long attempt, Bytes body) {
