@@ -2,6 +2,9 @@ package dev.switchyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.rows.Commit;
@@ -9,7 +12,9 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -38,6 +43,34 @@ class FenceTest {
         assertThat(ledger.reads().isFinal(WINDOW)).isFalse();
         commitAll("v1-b1");
         assertThat(ledger.reads().isSealed(WINDOW)).isTrue();
+    }
+
+    @Test
+    void norDoesAnOlderBuildsBackfillOrRestatementCount() {
+        give(LedgerOrder.fence("v1", timeline.timeS(), "v1-b1"));
+
+        adjustBothWays("v1-b0");
+        assertThat(ledger.reads().adjustments().newest()).isZero();
+        assertThat(ledger.reads().leastBuilds()).isEqualTo(Map.of("v1", "v1-b1"));
+        adjustBothWays("v1-b1");
+        assertThat(ledger.reads().adjustments().newest()).isEqualTo(2);
+    }
+
+    private void adjustBothWays(String build) {
+        Map<String, String> builds = Map.of("v1", build);
+        adjust(new AdjustmentSlice.Basis(0, 5, 5, EventRange.ALL, 0, builds), WINDOW);
+        adjust(AdjustmentSlice.Basis.restating(1, builds), WINDOW);
+    }
+
+    private void adjust(AdjustmentSlice.Basis basis, Window window) {
+        Encoder row = new Encoder();
+        new Amount().set(1, 0).write(row.putString("acme").putString("calls").putVarint(1));
+        List<AdjustmentBlock> blocks = AdjustmentBlock.backfilled(window, "v1", row.bytes());
+        offer(AdjustmentSlice.cut(basis, 1, blocks, Bytes.EMPTY, AdjustmentSlice.MAX_BYTES));
+    }
+
+    private void offer(List<AdjustmentSlice> slices) {
+        ledger.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, slices).encode());
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.switchyard.system;
 
 import static dev.switchyard.system.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.Usage;
@@ -28,7 +29,7 @@ class MetersTest {
              {"name": "users", "type": "vm", "value": "user", "aggregate": "distinct"}]""";
 
     @RegisterExtension
-    static final TestCluster CLUSTER = TestCluster.small();
+    static final TestCluster CLUSTER = TestCluster.small().withJavaOptions("-Dswitchyard.auditBytes=100000");
 
     @TempDir
     private Path folder;
@@ -92,6 +93,22 @@ class MetersTest {
         Path file = Files.writeString(folder.resolve("meters.json"), DEFINITIONS.replace("min", "mean"));
         assertThat(CLUSTER.run("deploy", "v3", "--meters", file).exits(2).stderr())
                 .contains("definition 2", "'mean'");
+    }
+
+    @Test
+    void anAuditWhoseVersionMakesTooManyRowsIsRefused() throws IOException {
+        HttpUser user = new HttpUser(CLUSTER.api());
+        String byUser = "[{\"name\": \"logins\", \"type\": \"login\", \"by\": [\"user\"]}]";
+        CLUSTER.done("deploy", "wide", "--meters", Files.writeString(folder.resolve("wide.json"), byUser));
+        Instant now = Instant.now();
+        Window small = Window.containing(2, now.getEpochSecond());
+        user.send(IntStream.range(0, 500)
+                .mapToObj(i -> HttpUser.event("crowd", "login", now, Map.of("user", i + "u".repeat(500))))
+                .toList());
+        user.awaitSealed(small);
+
+        assertThat(user.get(small, "/audit").get("differing").asInt()).isZero();
+        assertThatThrownBy(() -> user.get(small, "/audit?version=wide")).hasMessageContaining("too many rows");
     }
 
     private static Map<String, Object> vm(Instant time, int running, String region, int user) {

@@ -53,6 +53,10 @@ final class Guarding {
         return replacements.isOutdated(chunk);
     }
 
+    Map<String, String> leastBuilds() {
+        return replacements.leastBuilds();
+    }
+
     /** Takes any lane's rows for one window. */
     void add(Window window, Commit commit, Share rows) {
         switch (commit.lane().role()) {

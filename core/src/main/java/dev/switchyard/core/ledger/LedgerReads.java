@@ -20,6 +20,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -135,9 +136,9 @@ public final class LedgerReads {
         return archive.adjustments.view().through(restoration.isAwaited() ? 0 : Long.MAX_VALUE);
     }
 
-    /** The serial of the partition's last entry whose backfills are among the adjustments; 0 if there is none. */
-    public long backfillCursor(int partition) {
-        return archive.adjustments.cursor(partition);
+    /** By patched version, the oldest build whose adjustments are taken. */
+    public Map<String, String> leastBuilds() {
+        return guarding.leastBuilds();
     }
 
     public RestoreProgress restoreProgress() {

@@ -10,6 +10,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -121,7 +122,9 @@ public final class LedgerState {
         entry.expire().forEach(book::expireBefore);
         // A backup's adjustments come first, so others wait, and are offered again.
         if (!restoration.isAwaited()) {
-            entry.adjustments().forEach(slice -> archive.adjustments.take(slice, timeS(), restoration.leastPosition()));
+            entry.adjustments().stream()
+                    .filter(slice -> !Build.isAnyOlder(slice.basis().builds(), guarding.leastBuilds()))
+                    .forEach(slice -> archive.adjustments.take(slice, timeS(), restoration.leastPosition()));
         }
         if (entry.restore() != null) {
             restoration.take(entry.restore(), archive);

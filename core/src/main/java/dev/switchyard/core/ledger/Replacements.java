@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -132,6 +133,15 @@ final class Replacements {
                 && fence != null
                 && commit.toS() > fence.atS()
                 && Build.isOlder(commit.build(), fence.build());
+    }
+
+    /** By patched version, the oldest build whose adjustments are taken. */
+    Map<String, String> leastBuilds() {
+        return Stream.concat(fences.values().stream(), patches.values().stream())
+                .collect(Collectors.toMap(
+                        LedgerOrder::version,
+                        LedgerOrder::build,
+                        (one, other) -> Build.isOlder(one, other) ? other : one));
     }
 
     /** Takes an owner's or a replay's rows. */

@@ -36,6 +36,12 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
         return revision(id) < revision(otherId);
     }
 
+    /** Both have ids by version. */
+    public static boolean isAnyOlder(Map<String, String> ids, Map<String, String> least) {
+        return ids.entrySet().stream()
+                .anyMatch(each -> isOlder(each.getValue(), least.getOrDefault(each.getKey(), each.getValue())));
+    }
+
     private static long revision(String id) {
         return Long.parseLong(id.substring(id.lastIndexOf(BEFORE_REVISION) + BEFORE_REVISION.length()));
     }

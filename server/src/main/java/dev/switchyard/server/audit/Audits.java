@@ -20,7 +20,7 @@ import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
-import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.Replay;
 import dev.switchyard.transport.GroupCaller;
@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes a final window again from the retained logs, with its owners or another version. It changes nothing. */
 public final class Audits {
-    private static final long LEAST_ROW_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final long LEAST_ROW_BYTES =
+            Long.getLong("switchyard.auditBytes", Runtime.getRuntime().maxMemory() / 32);
 
     /** How much larger rows may be in a table than in a block. */
     private static final long TABLE_BYTES_PER_BYTE = 6;
@@ -45,11 +46,11 @@ public final class Audits {
 
     private final Settings settings;
     private final ClusterLink link;
-    private final LedgerClient ledger;
+    private final RemoteLedger ledger;
     private final Replays replays;
     private final Executor pool;
 
-    public Audits(Settings settings, ClusterLink link, LedgerClient ledger, GroupCaller caller, Executor pool) {
+    public Audits(Settings settings, ClusterLink link, RemoteLedger ledger, GroupCaller caller, Executor pool) {
         this.settings = settings;
         this.link = link;
         this.ledger = ledger;
@@ -118,7 +119,10 @@ public final class Audits {
             }
         });
         WindowTables again = new WindowTables(window.sizeS());
-        return replays.run(orders, again)
+        return ledger.adjustments()
+                .cut()
+                .thenApply(cut -> cut.requireCurrent(builds))
+                .thenCompose(cut -> replays.run(orders, again))
                 .thenApplyAsync(
                         fit -> {
                             if (!fit) {

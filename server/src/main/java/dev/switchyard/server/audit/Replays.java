@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 final class Replays {
     private static final int RECOMPUTE = 50;
     private static final int PREPARE = 85;
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
     private static final int PARTITIONS_AT_ONCE = 8;
     private static final Duration PATIENCE = Duration.ofMinutes(20);
     private static final Duration BACKFILL_PATIENCE = Duration.ofSeconds(30);

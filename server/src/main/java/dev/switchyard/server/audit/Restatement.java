@@ -80,7 +80,7 @@ final class Restatement {
     RestateReport run() {
         try {
             check();
-            List<BackfillCursor> before = adjustments.cut().join().cursors();
+            List<BackfillCursor> before = cut().cursors();
             restateAll();
             if (!dryRun) {
                 takeOverBackfills(before);
@@ -131,9 +131,13 @@ final class Restatement {
         adjustments
                 .offer(Restaters.mark(whole.startS(), whole.endS(), version, build.id()))
                 .join();
-        if (!adjustments.cut().join().cursors().equals(before)) {
+        if (!cut().cursors().equals(before)) {
             restateAll();
         }
+    }
+
+    private RemoteAdjustments.Cut cut() {
+        return adjustments.cut().join().requireCurrent(Map.of(version, build.id()));
     }
 
     private Problem explained(Throwable failure) {
@@ -147,7 +151,7 @@ final class Restatement {
     }
 
     private void check() {
-        IntStream.range(0, adjustments.cut().join().cursors().size())
+        IntStream.range(0, cut().cursors().size())
                 .mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
                 .toList()
                 .forEach(CompletableFuture::join);
@@ -210,7 +214,7 @@ final class Restatement {
     /** The ledger leaves out a difference that another adjustment has made wrong meanwhile, which takes another pass. */
     private void restate(Piece piece) {
         for (int pass = 0; pass < MAX_PASSES; pass++) {
-            RemoteAdjustments.Cut cut = adjustments.cut().join();
+            RemoteAdjustments.Cut cut = cut();
             List<AdjustmentBlock> wanted = recount.differences(
                     piece,
                     cut,

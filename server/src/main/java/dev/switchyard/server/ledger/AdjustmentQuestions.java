@@ -43,7 +43,8 @@ final class AdjustmentQuestions {
                         IntStream.range(0, reads.logs())
                                 .mapToObj(reads.adjustments()::cursor)
                                 .toList(),
-                        new RestatedSpans(reads.adjustments().store()).all())))
+                        new RestatedSpans(reads.adjustments().store()).all(),
+                        reads.leastBuilds())))
                 .after(null);
     }
 

@@ -6,12 +6,15 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.adjustment.RestatedSpan;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +25,20 @@ public final class RemoteAdjustments {
      * The adjustments at one moment.
      *
      * @param cursors by partition, which backfills are among them
+     * @param leastBuilds by patched version, the oldest build whose adjustments are taken
      */
-    public record Cut(long newest, List<BackfillCursor> cursors, List<RestatedSpan> restated) {}
+    public record Cut(
+            long newest, List<BackfillCursor> cursors, List<RestatedSpan> restated, Map<String, String> leastBuilds) {
+        /** A node's own copy of the builds may be old. */
+        public Cut requireCurrent(Map<String, String> builds) {
+            if (Build.isAnyOlder(builds, leastBuilds)) {
+                throw new Problem(
+                        503,
+                        "a patch has replaced " + String.join(" or ", builds.values()) + ", which this node was using");
+            }
+            return this;
+        }
+    }
 
     record PageQuery(long afterPosition, @Nullable String tenant, int limit) {}
 
