@@ -205,6 +205,7 @@ Each group has a folder under `logs/` in the node's data folder.
 | `snapshots/INDEX/` | `manifest` and `files/`. |
 | `unchecked` | Nothing. It exists until a start has checked the snapshot. |
 | `committed` | An entry that it has known to be committed, which the gate demands of any leader. |
+| `incarnations` | The latest process that it has heard of for each peer. |
 | `set-aside/` | What damage has made useless, until the replica is current. |
 | `tombstone` | Where the group went, if a replica has left this node. |
 

@@ -171,7 +171,7 @@ public final class Node implements AutoCloseable {
                         expectedReplicas(config.charter())),
                 rpc,
                 peerPort,
-                new PeerAddresses(control),
+                new PeerAddresses(control, config.self()),
                 (group, replica) -> group.isPartition()
                         ? partitions.machine(group.value(), replica)
                         : group.equals(GroupId.CONTROL)

@@ -7,11 +7,13 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Each node's peer address by name, kept current with the cluster's members. */
+/** Each node's peer address by name, kept current with the cluster's members. This node's is its own, whoever holds its name. */
 final class PeerAddresses implements Function<String, @Nullable String> {
+    private final Member self;
     private volatile Map<String, String> addresses;
 
-    PeerAddresses(ClusterLink link) {
+    PeerAddresses(ClusterLink link, Member self) {
+        this.self = self;
         addresses = of(link);
         link.onChange(() -> addresses = of(link));
     }
@@ -22,6 +24,6 @@ final class PeerAddresses implements Function<String, @Nullable String> {
 
     @Override
     public @Nullable String apply(String node) {
-        return addresses.get(node);
+        return node.equals(self.name()) ? self.peerAddress() : addresses.get(node);
     }
 }

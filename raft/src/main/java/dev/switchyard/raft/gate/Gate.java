@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +35,12 @@ public final class Gate {
                 members.stream().filter(id -> !id.equals(self)).toList());
     }
 
-    /** Takes the answers to one round of questions, all asked since this start, together with the replica's own. */
-    public synchronized void weigh(List<Report> reports) {
+    /**
+     * Takes the answers to one round of questions, all asked since this start, together with the replica's own.
+     *
+     * @param counts false for an answer that is no better than silence
+     */
+    synchronized void weigh(List<Report> reports, Predicate<Report> counts) {
         List<ReplicaId> members = Report.newest(reports).map(Report::members).orElse(List.of());
         Position committed = declaredCurrent ? Position.START : highest(reports, Report::committed);
         if (caughtUp) {
@@ -49,7 +54,8 @@ public final class Gate {
                 .filter(report -> report.replica() != null && members.contains(report.replica()))
                 .toList();
         List<ReplicaId> silent = members.stream()
-                .filter(id -> !id.equals(self) && heard.stream().noneMatch(report -> id.equals(report.replica())))
+                .filter(id -> !id.equals(self)
+                        && heard.stream().filter(counts).noneMatch(report -> id.equals(report.replica())))
                 .toList();
         if (!silent.isEmpty() && !declaredCurrent) {
             waitingFor = open ? List.of() : ReplicaId.nodesOf(silent);

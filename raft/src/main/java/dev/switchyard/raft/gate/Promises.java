@@ -5,11 +5,8 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -24,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>That holds only if the replica has not run elsewhere since. So each start without such proof draws a new
  * <i>incarnation</i>, which all its peers hear before its gate opens, and a proof counts once any peer knows no later one.
  * Incarnations grow, so that a dead process's last question cannot undo a later one. The clock only saves a round.
+ *
+ * <p>The earlier process may still run, with an open gate. So votes and entries carry incarnations too, and peers refuse all
+ * but the latest; see {@link Incarnations}. An incarnation changes only behind a closed gate.
  */
 public final class Promises {
     /** The low bits of an incarnation, which keep apart two that are drawn at one time. */
@@ -41,9 +41,9 @@ public final class Promises {
     private final BootRecord record;
     private final LongSupplier clockMs;
     private final RandomGenerator random;
-    private final Map<String, Long> peers = new HashMap<>();
+    private final Incarnations peers = new Incarnations();
     private Stage stage = Stage.SUSPECT;
-    private long incarnation;
+    private volatile long incarnation;
     private long term;
     private Position last = Position.START;
 
@@ -59,9 +59,7 @@ public final class Promises {
             incarnation = in.getFixed();
             term = in.getVarint();
             last = new Position(in.getVarint(), in.getSigned());
-            for (int left = in.getInt(); left > 0; left--) {
-                peers.put(in.getString(), in.getFixed());
-            }
+            peers.decode(in);
         }
     }
 
@@ -94,33 +92,53 @@ public final class Promises {
 
     /** Takes the peers' answers to one round of questions, and opens the gate if they or the record allow it. */
     public synchronized void weigh(List<Report> reports, Report own, Gate gate) {
-        List<Long> known = new ArrayList<>();
-        for (Report report : reports) {
-            if (report.replica() != null && report.incarnation() != null) {
-                peers.merge(report.replica().toString(), report.incarnation(), Math::max);
-            }
-            if (report.replica() != null && own.members().contains(report.replica())) {
-                known.add(report.incarnations().get(self.toString()));
-            }
-        }
-        boolean allAnswered = known.size() >= own.members().size() - 1;
-        known.removeIf(Objects::isNull);
-        boolean outdated = known.stream().anyMatch(other -> other != incarnation);
-        boolean forgotten = stage == Stage.CLAIMING && allAnswered && known.isEmpty();
-        if (stage != Stage.RECORDING && (outdated || forgotten)) {
-            if (stage == Stage.CLAIMING) {
-                // What that record says of the peers is as old as the rest, and would make them wait for nothing.
-                peers.clear();
-            }
-            incarnation = known.stream().reduce(incarnation, Math::max);
+        reports.forEach(this::learnFrom);
+        List<Report> members = reports.stream()
+                .filter(report -> report.replica() != null && own.members().contains(report.replica()))
+                .toList();
+        long latest = reports.stream().mapToLong(this::knownTo).max().orElse(0);
+        boolean proven = stage == Stage.CLAIMING && members.stream().anyMatch(this::counts);
+        boolean unproven = stage == Stage.CLAIMING
+                && !proven
+                && members.size() >= own.members().size() - 1;
+        if (!gate.isOpen() && (latest > incarnation || unproven)) {
+            incarnation = Math.max(incarnation, latest);
             forget();
             return; // The round must not count, since the peers have yet to hear of the new incarnation.
         }
-        if (stage == Stage.CLAIMING && !known.isEmpty()) {
+        if (proven) {
             gate.openOnProof(term);
         }
+        gate.weigh(Stream.concat(reports.stream(), Stream.of(own)).toList(), this::counts);
+    }
+
+    private long knownTo(Report peer) {
+        return peer.incarnations().getOrDefault(self.toString(), 0L);
+    }
+
+    /** Whether that peer is not itself replaced, and refuses all the earlier processes of this replica. */
+    private boolean counts(Report peer) {
+        ReplicaId id = peer.replica();
+        Long its = peer.incarnation();
+        return id != null && (its == null || peers.admits(id, its)) && knownTo(peer) == incarnation;
+    }
+
+    /** Also what it knows of the others, which this replica may have missed, or lost with a disk. */
+    public synchronized void learnFrom(Report peer) {
+        if (peer.replica() != null && peer.incarnation() != null) {
+            peers.note(peer.replica(), peer.incarnation());
+        }
+        learn(peer.incarnations());
+    }
+
+    /** Takes what a peer, or this replica's disk, knows of incarnations. */
+    public synchronized void learn(Map<String, Long> incarnations) {
+        incarnations.forEach((peer, known) -> {
+            if (!peer.equals(self.toString())) {
+                peers.note(ReplicaId.parse(peer), known);
+            }
+        });
         save();
-        gate.weigh(Stream.concat(reports.stream(), Stream.of(own)).toList());
     }
 
     /** Call it now and then. Once the disk has all that the gate guards, the record takes the gate's place. */
@@ -152,7 +170,7 @@ public final class Promises {
 
     /** Before the answer to a peer's question. */
     public synchronized void notePeer(ReplicaId peer, long itsIncarnation) {
-        peers.merge(peer.toString(), itsIncarnation, Math::max);
+        peers.note(peer, itsIncarnation);
         save();
     }
 
@@ -161,13 +179,20 @@ public final class Promises {
         return stage == Stage.CLAIMING ? null : incarnation;
     }
 
-    public synchronized Map<String, Long> peers() {
-        return Map.copyOf(peers);
+    /** The incarnation in which it votes, leads and acknowledges. */
+    public long actingAs() {
+        return incarnation;
+    }
+
+    public Incarnations peers() {
+        return peers;
     }
 
     public synchronized boolean knowsAll(List<ReplicaId> members) {
-        peers.keySet().removeIf(peer -> stage == Stage.RECORDING && !members.contains(ReplicaId.parse(peer)));
-        return members.stream().allMatch(member -> member.equals(self) || peers.containsKey(member.toString()));
+        if (stage == Stage.RECORDING) {
+            peers.dropAllWhoLeft(members);
+        }
+        return members.stream().allMatch(member -> member.equals(self) || peers.of(member) != 0);
     }
 
     private void save() {
@@ -176,8 +201,8 @@ public final class Promises {
                     .putString(self.toString())
                     .putFixed(incarnation)
                     .putVarint(term);
-            out.putVarint(last.term()).putSigned(last.index()).putVarint(peers.size());
-            peers.forEach((peer, known) -> out.putString(peer).putFixed(known));
+            out.putVarint(last.term()).putSigned(last.index());
+            peers.encode(out);
             record.write(out.bytes());
         }
     }

@@ -105,8 +105,10 @@ final class Appender extends LogAppenderBase {
         }
         Encoder question = new Encoder(48).putSigned(engine.replica().group().value());
         question.putString(followerId.node()).putVarint(followerId.since());
-        return host.peers()
-                .call(followerId.node(), Peers.TERM, Peers.PROMPT, question.bytes())
+        question.putString(engine.replica().id().toString());
+        return engine.replica()
+                .fence()
+                .call(engine, followerId, Peers.TERM, Peers.PROMPT, question.bytes())
                 .handle((reply, failure) -> failure == null && new Decoder(reply).getVarint() <= term);
     }
 
@@ -195,8 +197,8 @@ final class Appender extends LogAppenderBase {
                 self.group(), self.id(), followerId, term, commit, previous, newcomer, engine.hasLaggards(), entries);
         long sentNs = System.nanoTime();
         lastSentNs = sentNs;
-        return host.peers()
-                .call(followerId.node(), Peers.APPEND, hasEntries ? Peers.PATIENT : Peers.PROMPT, request.encode())
+        return self.fence()
+                .call(engine, followerId, Peers.APPEND, hasEntries ? Peers.PATIENT : Peers.PROMPT, request.encode())
                 .thenApply(AppendReply::decode)
                 .whenComplete((reply, failure) -> {
                     if (failure == null) {

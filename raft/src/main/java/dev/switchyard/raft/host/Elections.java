@@ -90,7 +90,8 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
 
     private RequestVoteReplyProto askForVote(RequestVoteRequestProto request) throws IOException {
         Bytes sent = Wire.encode(replica.running().inbound().strangers().introduce(request));
-        return Wire.decode(RequestVoteReplyProto.parser(), ask(request.getServerRequest(), Peers.VOTE, sent));
+        RaftRpcRequestProto header = request.getServerRequest();
+        return Wire.decode(RequestVoteReplyProto.parser(), await(header, call(header, Peers.VOTE, sent)));
     }
 
     /**
@@ -111,10 +112,9 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
      * the others from standing, if it asked without having heard from them.
      */
     private List<Report> awaitSignOfLife(RaftRpcRequestProto header) throws IOException {
-        return Json.decode(
-                        ask(header, Peers.REPORT, Json.encode(new Peers.Question(replica.group()))),
-                        Peers.Reports.class)
-                .reports();
+        Bytes question = Json.encode(new Peers.Question(replica.group()));
+        var reply = replica.host().peers().call(calleeOf(header).node(), Peers.REPORT, Peers.PROMPT, question);
+        return Json.decode(await(header, reply), Peers.Reports.class).reports();
     }
 
     private boolean yieldsTo(Report peer) {
@@ -155,8 +155,8 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
                 .nextLong();
     }
 
-    private static String nodeOf(RaftRpcRequestProto header) {
-        return ReplicaId.parse(header.getReplyId().toStringUtf8()).node();
+    private static ReplicaId calleeOf(RaftRpcRequestProto header) {
+        return ReplicaId.parse(header.getReplyId().toStringUtf8());
     }
 
     /** Ratis interrupts this at the end of its round. Failing instead would make it start twice as many threads. */
@@ -167,13 +167,15 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
         }
     }
 
-    private Bytes ask(RaftRpcRequestProto header, int method, Bytes request) throws IOException {
-        String node = nodeOf(header);
-        CompletableFuture<Bytes> reply = replica.host().peers().call(node, method, Peers.PROMPT, request);
+    private CompletableFuture<Bytes> call(RaftRpcRequestProto header, int method, Bytes request) {
+        return replica.fence().call(replica.running(), calleeOf(header), method, Peers.PROMPT, request);
+    }
+
+    private Bytes await(RaftRpcRequestProto header, CompletableFuture<Bytes> reply) throws IOException {
         while (!reply.isDone()) {
             awaitBriefly(reply);
         }
-        return IOUtils.getFromFuture(reply, () -> node);
+        return IOUtils.getFromFuture(reply, () -> calleeOf(header));
     }
 
     /**
@@ -196,9 +198,10 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        String node = nodeOf(request.getServerRequest());
-        var reply = replica.host().peers().call(node, Peers.STAND, Peers.PROMPT, Wire.encode(request));
-        return Wire.decode(StartLeaderElectionReplyProto.parser(), IOUtils.getFromFuture(reply, () -> node));
+        RaftRpcRequestProto header = request.getServerRequest();
+        var reply = call(header, Peers.STAND, Wire.encode(request));
+        return Wire.decode(
+                StartLeaderElectionReplyProto.parser(), IOUtils.getFromFuture(reply, () -> calleeOf(header)));
     }
 
     @Override

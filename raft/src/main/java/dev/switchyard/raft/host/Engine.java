@@ -17,6 +17,7 @@ import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -254,6 +255,8 @@ final class Engine implements AutoCloseable {
     }
 
     Report report() {
+        // Before the log and the term, which must hold all that the processes before these incarnations were promised.
+        Map<String, Long> incarnations = replica.promises().peers().all();
         Position committedBefore = replica.commitMark().committed();
         // Read first: a commit index read later could cover another entry that has replaced this configuration.
         long committed = division.getRaftLog().getLastCommittedIndex();
@@ -273,7 +276,7 @@ final class Engine implements AutoCloseable {
                         && !division.getInfo().isLeader()
                         && replica.gate().isOpen(),
                 replica.promises().incarnation(),
-                replica.promises().peers(),
+                incarnations,
                 committedBefore);
     }
 

@@ -16,6 +16,7 @@ import dev.switchyard.transport.RpcRegistry;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -27,28 +28,27 @@ record PeerService(HostContext context, RatisHost host) {
     private static final int READ_BYTES = 2 << 20;
 
     void registerWith(RpcRegistry port) {
-        port.register(Peers.APPEND, body -> append(AppendRequest.decode(body)).thenApply(AppendReply::encode));
-        port.register(Peers.TERM, body -> {
-            Decoder in = new Decoder(body);
-            RatisReplica replica =
-                    replica(new GroupId((int) in.getSigned()), new ReplicaId(in.getString(), in.getVarint()));
-            return CompletableFuture.completedFuture(new Encoder(10)
-                    .putVarint(replica.serving().inbound().promisedTerm())
-                    .bytes());
-        });
+        port.register(Peers.APPEND, body -> append(Fence.Call.decode(body)));
+        port.register(Peers.TERM, body -> term(Fence.Call.decode(body)));
         port.register(Peers.PING, body -> CompletableFuture.completedFuture(Bytes.EMPTY));
         port.register(Peers.HOLD, body -> Lifelines.serve(context));
         port.register(Peers.VOTE, body -> {
-            var request = Wire.decode(RequestVoteRequestProto.parser(), body);
-            return inbound(request.getServerRequest()).vote(request).thenApply(Wire::encode);
+            Fence.Call call = Fence.Call.decode(body);
+            var request = Wire.decode(RequestVoteRequestProto.parser(), call.body());
+            return serve(
+                    request.getServerRequest(),
+                    call,
+                    inbound -> inbound.vote(request).thenApply(Wire::encode));
         });
         port.register(Peers.STAND, body -> {
-            var request = Wire.decode(StartLeaderElectionRequestProto.parser(), body);
-            return inbound(request.getServerRequest()).stand(request).thenApply(Wire::encode);
+            Fence.Call call = Fence.Call.decode(body);
+            var request = Wire.decode(StartLeaderElectionRequestProto.parser(), call.body());
+            return serve(
+                    request.getServerRequest(),
+                    call,
+                    inbound -> inbound.stand(request).thenApply(Wire::encode));
         });
-        port.register(
-                Peers.REPORT,
-                body -> CompletableFuture.completedFuture(report(Json.decode(body, Peers.Question.class))));
+        port.register(Peers.REPORT, body -> report(Json.decode(body, Peers.Question.class)));
         port.register(
                 Peers.INVITE,
                 body -> context.inBackground(() -> {
@@ -82,16 +82,30 @@ record PeerService(HostContext context, RatisHost host) {
         port.register(Peers.MOVE, body -> context.inBackground(() -> finishMove(Json.decode(body, Peers.Move.class))));
     }
 
-    private Bytes report(Peers.Question question) {
+    private CompletableFuture<Bytes> report(Peers.Question question) {
         // The replica that answers must be the one that has noted the asker.
         RatisReplica replica = host.replica(question.group());
-        if (replica != null && question.asker() != null && question.incarnation() != null) {
-            replica.promises().notePeer(question.asker(), question.incarnation());
-        }
-        return Json.encode(new Peers.Reports(host.reports(question.group(), replica)));
+        CompletableFuture<Void> noted = replica == null
+                ? CompletableFuture.completedFuture(null)
+                : replica.fence().hear(question);
+        return noted.thenApply(done -> Json.encode(new Peers.Reports(host.reports(question.group(), replica))));
     }
 
-    private CompletableFuture<AppendReply> append(AppendRequest request) {
+    private CompletableFuture<Bytes> term(Fence.Call call) {
+        Decoder in = new Decoder(call.body());
+        RatisReplica replica =
+                replica(new GroupId((int) in.getSigned()), new ReplicaId(in.getString(), in.getVarint()));
+        return replica.fence()
+                .serve(
+                        ReplicaId.parse(in.getString()),
+                        call,
+                        inbound -> CompletableFuture.completedFuture(new Encoder(10)
+                                .putVarint(inbound.promisedTerm())
+                                .bytes()));
+    }
+
+    private CompletableFuture<Bytes> append(Fence.Call call) {
+        AppendRequest request = AppendRequest.decode(call.body());
         RatisReplica replica = host.replica(request.group());
         boolean unknown =
                 replica == null || !replica.gate().isOpen() || !replica.id().equals(request.follower());
@@ -99,7 +113,12 @@ record PeerService(HostContext context, RatisHost host) {
             // A leader counts this node as a member, so a lost or outdated disk learns of the group from it.
             host.rejoin(request.group(), List.of(request.leader().node()));
         }
-        return replica(request.group(), request.follower()).serving().inbound().append(request);
+        return replica(request.group(), request.follower())
+                .fence()
+                .serve(
+                        request.leader(),
+                        call,
+                        inbound -> inbound.append(request).thenApply(AppendReply::encode));
     }
 
     /** At least one entry, and only committed ones. */
@@ -127,10 +146,11 @@ record PeerService(HostContext context, RatisHost host) {
         return Bytes.EMPTY;
     }
 
-    private Inbound inbound(RaftRpcRequestProto header) {
+    private CompletableFuture<Bytes> serve(
+            RaftRpcRequestProto header, Fence.Call call, Function<Inbound, CompletableFuture<Bytes>> handler) {
         return replica(Wire.groupOf(header), ReplicaId.parse(header.getReplyId().toStringUtf8()))
-                .serving()
-                .inbound();
+                .fence()
+                .serve(ReplicaId.parse(header.getRequestorId().toStringUtf8()), call, handler);
     }
 
     private RatisReplica replica(GroupId group, ReplicaId id) {

@@ -272,6 +272,7 @@ public final class RatisHost implements ReplicaHost {
                 ? existing
                 : create(invite.group(), new ReplicaFolder.Identity(invite.id(), List.of()));
         replica.hint(ReplicaId.nodesOf(invite.inviter().members()));
+        replica.promises().learnFrom(invite.inviter());
         replica.gate().openForNewcomer();
         return existing == null ? replica : null;
     }

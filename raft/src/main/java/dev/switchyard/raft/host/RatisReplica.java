@@ -44,6 +44,7 @@ final class RatisReplica {
     private final BiConsumer<RatisReplica, Report> onRemoved;
     private final Snapshots snapshots;
     private final Promises promises;
+    private final Fence fence;
     private final CommitMark commitMark;
     private final Troubles troubles;
     private final Custodian custodian;
@@ -86,12 +87,14 @@ final class RatisReplica {
                         memory == null ? null : memory.resolve(folder.group().toString())),
                 System::currentTimeMillis,
                 new SecureRandom());
+        fence = new Fence(this, folder, promises);
     }
 
     synchronized void open() {
         restart(() -> {
             driver.created();
             commitMark.load();
+            fence.load();
             boolean suspect = Disk.exists(folder.uncheckedMark());
             snapshots.load(name -> !suspect && driver.checksOnRead(name));
         });
@@ -176,8 +179,8 @@ final class RatisReplica {
 
     /** Between two runs, if the disk may lose entries. */
     void forgetPromises(Engine last) {
-        promises.forget();
         gate = new Gate(id(), last.members());
+        promises.forget();
     }
 
     /** For damage in a file of the machine, which costs the replica neither its log nor its promises. */
@@ -210,6 +213,7 @@ final class RatisReplica {
         Engine running = engine;
         try {
             if (running != null) {
+                fence.store();
                 custodian.markCommitted(running);
                 custodian.tidy(running);
             }
@@ -379,6 +383,10 @@ final class RatisReplica {
 
     Promises promises() {
         return promises;
+    }
+
+    Fence fence() {
+        return fence;
     }
 
     Gate gate() {

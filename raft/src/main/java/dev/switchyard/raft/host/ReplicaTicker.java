@@ -2,7 +2,6 @@ package dev.switchyard.raft.host;
 
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.gate.Gate;
-import dev.switchyard.raft.message.Peers;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import java.util.ArrayDeque;
@@ -220,12 +219,7 @@ final class ReplicaTicker {
         Report before = engine.report();
         replica.host()
                 .peers()
-                .reports(
-                        new Peers.Question(
-                                replica.group(),
-                                replica.id(),
-                                replica.promises().incarnation()),
-                        nodes)
+                .reports(replica.fence().question(), nodes)
                 .thenAccept(reports -> {
                     weigh(reports, gate);
                     takeover.standIfNobodyLeads(before, reports);
@@ -234,6 +228,9 @@ final class ReplicaTicker {
     }
 
     private void weigh(List<Report> answers, Gate gate) {
+        if (!replica.runs(engine)) {
+            return; // The gate may have closed since, and this one would vouch for the next incarnation.
+        }
         List<Report> reports = new ArrayList<>(answers);
         Report own = engine.report();
         reports.add(own);

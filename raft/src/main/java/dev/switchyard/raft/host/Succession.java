@@ -71,9 +71,8 @@ final class Succession {
                                 engine.replica().group(), engine.replica().id(), appender.followerId()))
                         .setLeaderLastEntry(own.last().toTermIndex().toProto());
                 return engine.replica()
-                        .host()
-                        .peers()
-                        .call(appender.followerId().node(), Peers.STAND, Peers.PROMPT, Wire.encode(stand.build()));
+                        .fence()
+                        .call(engine, appender.followerId(), Peers.STAND, Peers.PROMPT, Wire.encode(stand.build()));
             }
         }
         return CompletableFuture.completedFuture(null);

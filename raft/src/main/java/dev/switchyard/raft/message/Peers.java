@@ -9,6 +9,7 @@ import dev.switchyard.transport.RpcException.Kind;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The methods between replica hosts, called by node name. */
 public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
-    public static final int APPEND = 1;
-    public static final int VOTE = 2;
-    public static final int STAND = 3;
     public static final int REPORT = 4;
     public static final int INVITE = 5;
     public static final int OFFER_SNAPSHOT = 6;
@@ -26,20 +24,31 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     public static final int MOVE = 8;
     public static final int READ_ENTRIES = 9;
     public static final int HOLD = 10;
-    public static final int TERM = 11;
     public static final int PING = 12;
     public static final int SOUND_SNAPSHOT = 13;
+
+    // These carry incarnations. Their earlier forms had 1, 2, 3 and 11, which stay unused.
+    public static final int APPEND = 16;
+    public static final int VOTE = 17;
+    public static final int STAND = 18;
+    public static final int TERM = 19;
 
     public static final Duration PROMPT = Duration.ofSeconds(2);
     public static final Duration PATIENT = Duration.ofSeconds(30);
 
-    /** @param incarnation the asker's, if the other should note it */
+    /**
+     * @param incarnation the asker's, if the other should note it
+     * @param address where the asker listens
+     * @param known the incarnations that the asker knows of its peers
+     */
     public record Question(
             GroupId group,
             @Nullable ReplicaId asker,
-            @Nullable Long incarnation) {
+            @Nullable Long incarnation,
+            @Nullable String address,
+            Map<String, Long> known) {
         public Question(GroupId group) {
-            this(group, null, null);
+            this(group, null, null, null, Map.of());
         }
     }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One group's folder on this node: who its replica is, its log and snapshots, and a tombstone if one has left. */
@@ -28,6 +29,18 @@ public record ReplicaFolder(Path path, GroupId group) {
     @Nullable
     public Report tombstone() throws IOException {
         return Disk.readRecord(path.resolve("tombstone"), Report.class);
+    }
+
+    private record Incarnations(Map<String, Long> latest) {}
+
+    /** The latest that it has heard of for each peer. A file that is missing or damaged says nothing. */
+    public Map<String, Long> incarnations() throws IOException {
+        Incarnations stored = Disk.readRecord(path.resolve("incarnations"), Incarnations.class);
+        return stored == null ? Map.of() : stored.latest();
+    }
+
+    public void storeIncarnations(Map<String, Long> latest) throws IOException {
+        Disk.writeRecord(path.resolve("incarnations"), new Incarnations(latest));
     }
 
     /** Starts a replica. The identity comes last, so that a crash leaves either a whole replica or none. */

@@ -6,8 +6,10 @@ import dev.switchyard.raft.gate.Invariants.Name;
 import dev.switchyard.raft.message.ReplicaId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -17,7 +19,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Three {@link Voter}s on machines that fail, decided by a seed. The one limit on faults is the documented one: a replica
- * loses data only once the last that lost any has caught up.
+ * loses data only once the last that lost any has caught up. A machine that is replaced may run on, and each peer may have the
+ * address of either.
  */
 final class GateSimulation {
     static final List<ReplicaId> MEMBERS = ReplicaId.founders(List.of("a", "b", "c"));
@@ -41,6 +44,12 @@ final class GateSimulation {
         Voter process;
         boolean lostData;
 
+        /** A process that has been replaced and still runs, its machine, and the peers whose calls go there. */
+        Voter ghost;
+
+        Machine haunted;
+        final Set<ReplicaId> misled = new HashSet<>();
+
         Seat(ReplicaId id) {
             this.id = id;
         }
@@ -58,17 +67,20 @@ final class GateSimulation {
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
     private final boolean clocksJump;
     private final int standEvery;
+    private final boolean ghosts;
     private long now;
     private long sent;
     private boolean stormy;
     private ReplicaId cutOff;
 
+    /** With a negative seed, machines are also replaced while they run. */
     GateSimulation(long seed, Flaw flaw) {
         this.flaw = flaw;
         random = new SplittableRandom(seed);
         lots = new SplittableRandom(~seed);
         clocksJump = random.nextBoolean();
         standEvery = 2 << random.nextInt(6);
+        ghosts = seed < 0;
     }
 
     LongSupplier newClock() {
@@ -93,6 +105,7 @@ final class GateSimulation {
         }
         stormy = false;
         cutOff = null;
+        seats.forEach(this::endGhost);
         recover();
         return this;
     }
@@ -160,11 +173,16 @@ final class GateSimulation {
             events.remove().action.run();
         }
         Seat seat = pick(seats);
-        Voter voter = seat.process;
-        if (voter == null) {
-            return;
+        if (seat.process != null) {
+            seat.lostData &= !seat.process.gate.isCaughtUp();
+            run(seat.process);
         }
-        seat.lostData &= !voter.gate.isCaughtUp();
+        if (seat.ghost != null) {
+            run(seat.ghost);
+        }
+    }
+
+    private void run(Voter voter) {
         voter.tick();
         if (random.nextInt(stormy ? 3 : 1) == 0) {
             voter.sync();
@@ -180,7 +198,7 @@ final class GateSimulation {
     }
 
     private void strike(Seat seat) {
-        switch (random.nextInt(7)) {
+        switch (random.nextInt(ghosts ? 11 : 7)) {
             case 0 -> cutOff = random.nextBoolean() ? seat.id : null;
             case 1 -> seat.backups.add(seat.machine.disk.copy());
             case 2 -> kill(seat);
@@ -188,13 +206,77 @@ final class GateSimulation {
                 kill(seat);
                 seat.machine = new Machine(seat.machine.disk, new BootRecord(null));
             }
+            case 7 -> replaceAlive(seat);
+            case 8, 9, 10 -> {
+                ReplicaId peer = pick(MEMBERS);
+                if (!seat.misled.remove(peer)) {
+                    seat.misled.add(peer);
+                }
+            }
             default -> {
-                if (seats.stream().noneMatch(other -> other != seat && other.lostData)) {
+                if (mayLoseData(seat)) {
                     kill(seat);
                     loseData(seat);
                 }
             }
         }
+    }
+
+    private boolean mayLoseData(Seat seat) {
+        return seats.stream().noneMatch(other -> other != seat && other.lostData);
+    }
+
+    private void replaceAlive(Seat seat) {
+        if (mayLoseData(seat) && seat.process != null && seat.process.gate.isOpen()) {
+            endGhost(seat);
+            seat.ghost = seat.process;
+            seat.haunted = seat.machine;
+            seat.process = null;
+            seat.machine = new Machine();
+            seat.lostData = true;
+            seat.misled.clear();
+        }
+    }
+
+    private void endGhost(Seat seat) {
+        if (seat.ghost != null) {
+            seat.ghost = null;
+            seat.formerMachines.add(seat.haunted);
+        }
+    }
+
+    /** A ghost that asks to be taken back is an old disk that returns, so it is subject to the limit. */
+    void sendBehindTheGate(Voter voter) {
+        events.add(new Event(now + random.nextInt(LONGEST_DELAY), sent++, () -> {
+            Seat seat = seatOf(voter.id);
+            if (seat.ghost == voter && mayLoseData(seat)) {
+                Machine back = seat.haunted;
+                kill(seat);
+                seat.formerMachines.add(seat.machine);
+                seat.machine = back;
+                seat.process = voter;
+                seat.ghost = null;
+                seat.lostData = true;
+            }
+            if (seat.process == voter) {
+                kill(seat);
+                seat.machine.memory.clear();
+                start(seat);
+            }
+        }));
+    }
+
+    boolean reaches(ReplicaId from, Voter to) {
+        return calledBy(from, to.id) == to;
+    }
+
+    private Voter calledBy(ReplicaId from, ReplicaId to) {
+        Seat seat = seatOf(to);
+        return seat.ghost != null && seat.misled.contains(from) ? seat.ghost : seat.process;
+    }
+
+    private boolean runs(Voter voter) {
+        return seatOf(voter.id).process == voter || seatOf(voter.id).ghost == voter;
     }
 
     private void loseData(Seat seat) {
@@ -234,13 +316,13 @@ final class GateSimulation {
 
     /** A request may outlive its sender. Its reply reaches only the process that asked. */
     <T> void call(Voter from, ReplicaId to, BiConsumer<Voter, Consumer<T>> request, Consumer<T> onReply) {
-        Voter callee = seatOf(to).process;
+        Voter callee = calledBy(from.id, to);
         send(from.id, to, () -> {
-            if (callee != null && seatOf(to).process == callee) {
+            if (callee != null && runs(callee)) {
                 request.accept(
                         callee,
                         reply -> send(to, from.id, () -> {
-                            if (seatOf(from.id).process == from) {
+                            if (runs(from)) {
                                 onReply.accept(reply);
                             }
                         }));
@@ -253,7 +335,7 @@ final class GateSimulation {
         List<T> answers = new ArrayList<>();
         boolean[] over = {false};
         Runnable end = () -> {
-            if (!over[0] && seatOf(from.id).process == from) {
+            if (!over[0] && runs(from)) {
                 over[0] = true;
                 onRound.accept(List.copyOf(answers));
             }

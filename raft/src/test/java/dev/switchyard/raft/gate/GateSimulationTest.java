@@ -27,7 +27,7 @@ class GateSimulationTest {
 
     @Test
     void gateKeepsEveryInvariant() {
-        LongStream.range(0, SEEDS)
+        LongStream.range(-SEEDS, SEEDS)
                 .parallel()
                 .forEach(seed ->
                         assertThat(brokenBy(seed, Flaw.NONE)).as("seed " + seed).isEmpty());
@@ -49,6 +49,15 @@ class GateSimulationTest {
     void gateThatIsBrokenOnPurposeIsCaught(Flaw flaw, Name invariant) {
         assertThat(LongStream.range(0, MOST_SEEDS_FOR_A_FLAW)
                         .anyMatch(seed -> brokenBy(seed, flaw).equals(Optional.of(invariant))))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FENCES_NOBODY", "STORES_NO_INCARNATIONS"})
+    void replacedProcessThatIsHeardLosesEntries(Flaw flaw) {
+        assertThat(LongStream.range(0, MOST_SEEDS_FOR_A_FLAW)
+                        .anyMatch(seed ->
+                                brokenBy(~seed, flaw).equals(Optional.of(Name.A_LEADER_HOLDS_ALL_THAT_WAS_COMMITTED))))
                 .isTrue();
     }
 }

@@ -20,9 +20,13 @@ class GateTest {
         return new Report(id, term, new Position(3, lastIndex), ALL, 0);
     }
 
+    private void weigh(Report... reports) {
+        gate.weigh(List.of(reports), any -> true);
+    }
+
     @Test
     void oneReportOpensNothing() {
-        gate.weigh(List.of(report(A, 3, 5), report(B, 3, 5), report(C, 3, 5).asTombstone()));
+        weigh(report(A, 3, 5), report(B, 3, 5), report(C, 3, 5).asTombstone());
         assertThat(gate.waitingFor()).containsExactly("c");
         assertThat(gate.admitsLeader(99)).isFalse();
         assertThat(gate.admitsCandidate(99, new Position(98, 99))).isFalse();
@@ -30,7 +34,7 @@ class GateTest {
 
     @Test
     void usedTermsAndWorseLogsAreRefused() {
-        gate.weigh(List.of(report(A, 3, 5), report(B, 4, 5), report(C, 3, 9)));
+        weigh(report(A, 3, 5), report(B, 4, 5), report(C, 3, 9));
         assertThat(gate.admitsCandidate(5, new Position(3, 8))).isFalse();
         assertThat(gate.admitsCandidate(4, new Position(3, 9))).isFalse();
         assertThat(gate.admitsCandidate(5, new Position(3, 9))).isTrue();
@@ -40,10 +44,10 @@ class GateTest {
 
     @Test
     void floorOnAnEntryThatWasLostIsReplacedByAFullRoundOnly() {
-        gate.weigh(List.of(report(A, 3, 5), report(B, 3, 5), report(C, 3, 9)));
-        gate.weigh(List.of(report(A, 3, 5), report(B, 3, 5)));
+        weigh(report(A, 3, 5), report(B, 3, 5), report(C, 3, 9));
+        weigh(report(A, 3, 5), report(B, 3, 5));
         assertThat(gate.admitsCandidate(4, new Position(3, 5))).isFalse();
-        gate.weigh(List.of(report(A, 3, 5), report(B, 3, 5), report(C, 3, 5)));
+        weigh(report(A, 3, 5), report(B, 3, 5), report(C, 3, 5));
         assertThat(gate.admitsCandidate(4, new Position(3, 5))).isTrue();
     }
 

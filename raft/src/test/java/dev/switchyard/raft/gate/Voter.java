@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -23,12 +24,14 @@ final class Voter {
         long term;
         ReplicaId vote;
         List<Long> log = new ArrayList<>();
+        Map<String, Long> incarnations = Map.of();
 
         Disk copy() {
             Disk copy = new Disk();
             copy.term = term;
             copy.vote = vote;
             copy.log = new ArrayList<>(log);
+            copy.incarnations = incarnations;
             return copy;
         }
     }
@@ -58,6 +61,7 @@ final class Voter {
         log = new ArrayList<>(disk.log);
         gate = new Gate(id, GateSimulation.MEMBERS);
         promises = new Promises(id, memory, world.newClock(), world.lots);
+        promises.learn(disk.incarnations);
         promises.checkDisk(entry -> has(Flaw.TRUSTS_ANY_DISK) || holds(entry), last());
         if (has(Flaw.STARTS_OPEN)) {
             gate.openForNewcomer();
@@ -98,17 +102,62 @@ final class Voter {
         }
         asking = true;
         Long incarnation = promises.incarnation();
-        world.askAll(this, peer -> peer.answer(id, incarnation), reports -> {
+        Map<String, Long> known = promises.peers().all();
+        world.askAll(this, peer -> peer.answer(this, incarnation, known), reports -> {
             asking = false;
             promises.weigh(reports, report(), gate);
         });
     }
 
-    private Report answer(ReplicaId asker, Long incarnation) {
-        if (incarnation != null) {
-            promises.notePeer(asker, incarnation);
+    /** This and the next three are as in {@code Fence}. */
+    private Report answer(Voter asker, Long incarnation, Map<String, Long> known) {
+        isOutdatedBy(known.getOrDefault(id.toString(), 0L));
+        if (incarnation != null && world.reaches(id, asker)) {
+            promises.notePeer(asker.id, incarnation);
+            storeIncarnations();
         }
         return report();
+    }
+
+    private void storeIncarnations() {
+        if (!has(Flaw.STORES_NO_INCARNATIONS)) {
+            disk.incarnations = promises.peers().all();
+        }
+    }
+
+    private boolean isOutdatedBy(long known) {
+        boolean outdated = known > promises.actingAs() && !has(Flaw.FENCES_NOBODY);
+        if (outdated && gate.isOpen()) {
+            world.sendBehindTheGate(this);
+        }
+        return outdated;
+    }
+
+    private <T> void call(ReplicaId to, BiConsumer<Voter, Consumer<T>> request, Consumer<T> onReply) {
+        long own = promises.actingAs();
+        long known = promises.peers().of(to);
+        world.<Map.Entry<Long, T>>call(
+                this,
+                to,
+                (peer, reply) -> {
+                    long its = peer.promises.actingAs();
+                    if (!peer.isOutdatedBy(known) && peer.admits(id, own)) {
+                        request.accept(peer, answer -> {
+                            if (peer.admits(id, own)) {
+                                reply.accept(Map.entry(its, answer));
+                            }
+                        });
+                    }
+                },
+                reply -> {
+                    if (admits(to, reply.getKey())) {
+                        onReply.accept(reply.getValue());
+                    }
+                });
+    }
+
+    private boolean admits(ReplicaId peer, long incarnation) {
+        return has(Flaw.FENCES_NOBODY) || promises.peers().admits(peer, incarnation);
     }
 
     private Report report() {
@@ -123,7 +172,7 @@ final class Voter {
                 false,
                 false,
                 promises.incarnation(),
-                promises.peers(),
+                promises.peers().all(),
                 null);
     }
 
@@ -150,7 +199,7 @@ final class Voter {
         noteVote(term);
         Set<ReplicaId> votes = new HashSet<>(Set.of(id));
         for (ReplicaId to : others()) {
-            world.<Vote>call(this, to, (peer, reply) -> reply.accept(peer.vote(id, term, last)), vote -> {
+            this.<Vote>call(to, (peer, reply) -> reply.accept(peer.vote(id, term, last)), vote -> {
                 meet(vote.term);
                 if (vote.granted && disk.term == term && votes.add(to) && votes.size() == 2) {
                     lead();
@@ -204,7 +253,7 @@ final class Voter {
         int end = Math.min(log.size(), from + count);
         Position previous = at(from - 1);
         List<Long> entries = List.copyOf(log.subList(from, end));
-        world.<Appended>call(this, to, (peer, reply) -> peer.append(term, previous, entries, reply), reply -> {
+        this.<Appended>call(to, (peer, reply) -> peer.append(term, previous, entries, reply), reply -> {
             meet(reply.term);
             if (leader && disk.term == term && reply.matched) {
                 matched.merge(to, end, Math::max);
@@ -253,6 +302,7 @@ final class Voter {
 
     void sync() {
         disk.log = new ArrayList<>(log);
+        storeIncarnations();
         noteLog();
         afterSync.forEach(Runnable::run);
         afterSync.clear();

@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Replica hosts in one process, on real sockets and disks, with links that can be cut. */
@@ -47,6 +48,7 @@ final class Hosts implements AutoCloseable {
     private final Path root;
     private final Network network = new Network(2);
     private final Map<String, Node> running = new ConcurrentHashMap<>();
+    private final Map<String, String> machineOfNode = new ConcurrentHashMap<>();
     private final Set<String> isolated = ConcurrentHashMap.newKeySet();
     private final Set<String> deaf = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> delaysMs = new ConcurrentHashMap<>();
@@ -88,17 +90,28 @@ final class Hosts implements AutoCloseable {
     }
 
     RatisHost start(String name) throws IOException {
+        return start(name, name);
+    }
+
+    /** From now on, calls for that node go to that machine. */
+    void giveName(String node, String machine) {
+        machineOfNode.put(node, machine);
+    }
+
+    /** Starts a machine under the name of a node. All other methods know it by its own. */
+    RatisHost start(String name, String node) throws IOException {
         RpcServer server = new RpcServer(network.loops(), "secret"::equals, 64 << 20, null);
         RpcClient client = new RpcClient(network.loops(), "secret", null);
         Map<GroupId, ListMachine> machines = new ConcurrentHashMap<>();
         // So many expected replicas give the smallest log files.
         var config = new RatisHost.Config(
-                name, folder(name), remembers ? Files.createDirectories(memory(name)) : null, 1_000_000, fatal::add);
-        RatisHost host =
-                new RatisHost(config, deafened(name, client), server, peer -> addressOf(name, peer), (id, replica) -> {
-                    machines.put(id, new ListMachine(replica, hindrances(name)));
-                    return machines.get(id);
-                });
+                node, folder(name), remembers ? Files.createDirectories(memory(name)) : null, 1_000_000, fatal::add);
+        UnaryOperator<String> addresses =
+                peer -> addressOf(name, peer.equals(node) ? name : machineOfNode.getOrDefault(peer, peer));
+        RatisHost host = new RatisHost(config, deafened(name, client), server, addresses, (id, replica) -> {
+            machines.put(id, new ListMachine(replica, hindrances(name)));
+            return machines.get(id);
+        });
         host.start();
         running.put(name, new Node(host, server, client, "127.0.0.1:" + server.listen("127.0.0.1", 0), machines));
         return host;
