@@ -6,7 +6,7 @@ Found by the tester of replication and disks, a model.
 
 **Cause.** The old snapshot stayed while the new one was copied.
 
-**Fix.** A replica that has no room for both gives up its own, once two other members are sound and hold all that it does ([the design](../last-good-copy.md)). `status` has the failure meanwhile.
+**Fix.** A replica that has no room for both gives up its own, if that makes enough room, once two other members are sound and hold all that it does ([the design](../last-good-copy.md)). `status` has the failure meanwhile.
 
 **Cost.** That replica passes the gate again.
 

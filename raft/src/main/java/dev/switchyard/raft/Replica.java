@@ -83,6 +83,9 @@ public interface Replica {
      */
     boolean hasMemberBehind();
 
+    /** On the leader: whether a new entry could be committed only on a follower whose disk is into its reserve. Cheap. */
+    boolean followersLackRoom();
+
     /** Cheap, and never blocks. */
     ReplicaStatus status();
 }

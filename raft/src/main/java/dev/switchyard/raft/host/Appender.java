@@ -49,6 +49,7 @@ final class Appender extends LogAppenderBase {
     private long lastAnsweredNs = System.nanoTime();
     private volatile boolean onceQuick;
     private volatile int lateTicks;
+    private volatile boolean diskLow;
 
     Appender(Engine engine, RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
         super(division, leader, follower);
@@ -87,6 +88,18 @@ final class Appender extends LogAppenderBase {
 
     boolean isAnswering() {
         return follower.getLastRpcResponseTime().elapsedTimeMs() < RatisSettings.QUORUM_SILENCE_MS;
+    }
+
+    /** Whether a new entry could be committed only with a follower whose disk is low. */
+    static boolean lackRoom(Engine leader) {
+        if (leader.appenders().stream().noneMatch(each -> each.diskLow)) {
+            return false;
+        }
+        List<ReplicaId> members = leader.members();
+        long roomy = leader.appenders().stream()
+                .filter(each -> !each.diskLow && each.isAnswering() && members.contains(each.followerId))
+                .count();
+        return 2 * (1 + roomy) <= members.size();
     }
 
     boolean wasOnceQuick() {
@@ -194,7 +207,16 @@ final class Appender extends LogAppenderBase {
         RatisReplica self = engine.replica();
         boolean newcomer = getLeaderState().isFollowerBootstrapping(follower);
         var request = new AppendRequest(
-                self.group(), self.id(), followerId, term, commit, previous, newcomer, engine.hasLaggards(), entries);
+                self.group(),
+                self.id(),
+                followerId,
+                term,
+                commit,
+                previous,
+                newcomer,
+                engine.hasLaggards(),
+                lackRoom(engine),
+                entries);
         long sentNs = System.nanoTime();
         lastSentNs = sentNs;
         return self.fence()
@@ -235,6 +257,7 @@ final class Appender extends LogAppenderBase {
 
     private synchronized void onReply(long first, int count, AppendReply reply) {
         settle(count > 0);
+        diskLow = reply.diskLow();
         if (!isRunning()) {
             return;
         }

@@ -7,10 +7,13 @@ import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.store.ReplicaFolder;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +28,13 @@ record Custodian(RatisReplica replica, ReplicaFolder folder) {
         }
     }
 
+    /** A replica that is sent no more entries would go on saying that it refuses them. */
+    void reviewRoom(Engine engine) {
+        if (!replica.host().headroom().isLow() || engine.division().getInfo().isLeader()) {
+            replica.troubles().end(Troubles.Task.WRITE);
+        }
+    }
+
     /** What is set aside goes once the replica is current, or sooner if it stands in the way of that. */
     void tidy(Engine engine) throws IOException {
         if (folder.setAside().isEmpty()) {
@@ -36,10 +46,12 @@ record Custodian(RatisReplica replica, ReplicaFolder folder) {
         }
     }
 
-    /** A disk that cannot hold two snapshots gives up its own, and its log. */
-    void makeRoom(Engine engine) {
+    /** A disk that cannot hold two snapshots gives up its own, and its log, if that makes enough room. */
+    void makeRoom(Engine engine, long wantedBytes) throws IOException {
         boolean holdsAny = engine.snapshots().latest() != null || engine.last().index() >= 0;
-        if (holdsAny && othersAreSound(engine)) {
+        boolean helps =
+                wantedBytes - ownBytes() <= replica.host().config().freeBytes().getAsLong();
+        if (holdsAny && helps && othersAreSound(engine)) {
             LOG.warn(
                     "Emptying this replica of {}, to make room for a copy. Two peers hold all of it.", replica.group());
             replica.restartIfRunning(engine, () -> {
@@ -47,6 +59,12 @@ record Custodian(RatisReplica replica, ReplicaFolder folder) {
                 folder.deleteEntries();
                 engine.snapshots().load();
             });
+        }
+    }
+
+    private long ownBytes() throws IOException {
+        try (Stream<Path> files = Files.walk(folder.path())) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
         }
     }
 

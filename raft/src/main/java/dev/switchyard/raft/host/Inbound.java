@@ -15,7 +15,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -53,7 +52,8 @@ final class Inbound {
     CompletableFuture<AppendReply> append(AppendRequest request) {
         Gate gate = openGate();
         if (!gate.admitsLeader(request.term())) {
-            return CompletableFuture.completedFuture(new AppendReply(AppendResult.NOT_LEADER, gate.floorTerm(), 0, 0));
+            return CompletableFuture.completedFuture(
+                    new AppendReply(AppendResult.NOT_LEADER, gate.floorTerm(), 0, 0, false));
         }
         if (!request.entries().isEmpty() && !hasRoomFor(request)) {
             // Not at once, or the leader would read and send them again with each heartbeat.
@@ -78,11 +78,7 @@ final class Inbound {
     }
 
     private boolean hasRoomFor(AppendRequest request) {
-        long bytes = 0;
-        for (LogEntryProto entry : request.entries()) {
-            bytes += entry.getSerializedSize();
-        }
-        boolean fits = engine.replica().host().headroom().admits(request.group(), bytes);
+        boolean fits = engine.replica().host().headroom().admits(request.group(), request.entries(), request.cramped());
         if (fits) {
             engine.replica().troubles().end(Troubles.Task.WRITE);
         } else {
@@ -149,7 +145,12 @@ final class Inbound {
             engine.setLaggards(request.laggards());
             leaderCommit = request.previous() != null ? request.commit() : RaftLog.INVALID_LOG_INDEX;
         }
-        return new AppendReply(reply.getResult(), reply.getTerm(), reply.getNextIndex(), reply.getFollowerCommit());
+        return new AppendReply(
+                reply.getResult(),
+                reply.getTerm(),
+                reply.getNextIndex(),
+                reply.getFollowerCommit(),
+                engine.replica().host().headroom().isLow());
     }
 
     CompletableFuture<RequestVoteReplyProto> vote(RequestVoteRequestProto request) {

@@ -31,6 +31,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,12 +48,18 @@ public final class RatisHost implements ReplicaHost {
      * @param folder for this host alone
      * @param memory a folder that outlives the process but not the boot, for {@code Promises}; null if there is none
      * @param expectedReplicas how many replicas may share this process's heap, which sizes their caches
+     * @param freeBytes on the folder's disk
      * @param fatal told when a machine throws or a log cannot be written; it should stop the process
      */
     public record Config(
-            String node, Path folder, @Nullable Path memory, int expectedReplicas, Consumer<Throwable> fatal) {
+            String node,
+            Path folder,
+            @Nullable Path memory,
+            int expectedReplicas,
+            LongSupplier freeBytes,
+            Consumer<Throwable> fatal) {
         public Config(String node, Path folder, @Nullable Path memory, int expectedReplicas) {
-            this(node, folder, memory, expectedReplicas, failure -> {
+            this(node, folder, memory, expectedReplicas, folder.toFile()::getUsableSpace, failure -> {
                 LOG.error("Stopping, since a replica cannot go on", failure);
                 Runtime.getRuntime().halt(70);
             });
@@ -104,7 +111,9 @@ public final class RatisHost implements ReplicaHost {
                 ticker,
                 machines,
                 new BulkLimits(),
-                new Headroom(config.folder().toFile()),
+                new Headroom(
+                        config.freeBytes(),
+                        () -> Disk.reserveBytes(config.folder().toFile())),
                 new Loaders(),
                 new OwnLink(peers, config.node()),
                 () -> leaderListener.run());

@@ -214,6 +214,7 @@ final class RatisReplica {
         try {
             if (running != null) {
                 fence.store();
+                custodian.reviewRoom(running);
                 custodian.markCommitted(running);
                 custodian.tidy(running);
             }
@@ -323,6 +324,11 @@ final class RatisReplica {
             throw new RpcException(Kind.UNREACHABLE, group() + " is not open on " + host.node());
         }
         return running();
+    }
+
+    boolean followersLackRoom() {
+        Engine running = engine;
+        return running != null && Appender.lackRoom(running);
     }
 
     Optional<ArchiveKeeper> archiveKeeper() {

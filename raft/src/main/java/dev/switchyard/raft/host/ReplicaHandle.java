@@ -66,6 +66,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public boolean followersLackRoom() {
+        return replica.followersLackRoom();
+    }
+
+    @Override
     public CompletableFuture<Void> confirmLeading() {
         return HostContext.attempt(() -> QuorumCheck.run(leader()));
     }

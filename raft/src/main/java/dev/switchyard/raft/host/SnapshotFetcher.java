@@ -77,7 +77,7 @@ final class SnapshotFetcher {
                     try {
                         copy.run();
                     } catch (SnapshotCopy.NoRoomException e) {
-                        replica.custodian().makeRoom(engine);
+                        replica.custodian().makeRoom(engine, e.wantedBytes());
                         throw e;
                     }
                 })

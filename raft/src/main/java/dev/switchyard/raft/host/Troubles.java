@@ -62,7 +62,7 @@ final class Troubles {
 
     /** For a replica that has become current, which these would have prevented. */
     void endCatchingUp() {
-        failing.keySet().removeAll(Set.of(Task.LOAD, Task.COPY, Task.WRITE));
+        failing.keySet().removeAll(Set.of(Task.LOAD, Task.COPY));
     }
 
     List<String> all() {

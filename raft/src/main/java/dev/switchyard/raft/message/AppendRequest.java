@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the entry before the first; null at the start of the log
  * @param initializing whether the follower is a newcomer
  * @param laggards whether some follower is behind. All are told, since any may lead by the time that it returns.
+ * @param cramped whether the group has no majority without a follower that is short of disk
  */
 public record AppendRequest(
         GroupId group,
@@ -29,6 +30,7 @@ public record AppendRequest(
         @Nullable Position previous,
         boolean initializing,
         boolean laggards,
+        boolean cramped,
         List<LogEntryProto> entries) {
     public Bytes[] encode() {
         Encoder head = new Encoder(96 + 48 * entries.size()).putSigned(group.value());
@@ -38,7 +40,7 @@ public record AppendRequest(
         if (previous != null) {
             head.putVarint(previous.term()).putSigned(previous.index());
         }
-        return encodeEntries(head.putBoolean(initializing).putBoolean(laggards), entries);
+        return encodeEntries(head.putBoolean(initializing).putBoolean(laggards).putBoolean(cramped), entries);
     }
 
     public static AppendRequest decode(Bytes body) {
@@ -50,6 +52,7 @@ public record AppendRequest(
                 in.getVarint(),
                 in.getSigned(),
                 in.getBoolean() ? new Position(in.getVarint(), in.getSigned()) : null,
+                in.getBoolean(),
                 in.getBoolean(),
                 in.getBoolean(),
                 decodeEntries(in));

@@ -19,8 +19,16 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
     public static final long SUSPECT = -1;
 
     public static final class NoRoomException extends IOException {
-        NoRoomException() {
+        private final long wantedBytes;
+
+        NoRoomException(long wantedBytes) {
             super("this disk has no room for the snapshot");
+            this.wantedBytes = wantedBytes;
+        }
+
+        /** The free space that the whole copy needs. */
+        public long wantedBytes() {
+            return wantedBytes;
         }
     }
 
@@ -32,10 +40,11 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
                     .sum();
             // A small snapshot, such as control's, is still taken by a node that is short of disk.
             long reserveBytes = Math.min(missingBytes, Disk.roomyBytes(draft.toFile()));
+            long wantedBytes = missingBytes + reserveBytes;
             for (Manifest.Part part : offer.manifest().files()) {
                 // A full disk would stop every replica on this node, and others write to it meanwhile.
                 if (missingBytes > draft.toFile().getUsableSpace() - reserveBytes) {
-                    throw new NoRoomException();
+                    throw new NoRoomException(wantedBytes);
                 }
                 copy(part, Snapshots.filesIn(draft));
                 missingBytes -= part.size();

@@ -45,6 +45,7 @@ final class Hosts implements AutoCloseable {
     final Map<String, String> misdirected = new ConcurrentHashMap<>();
 
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+    final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
     private final Path root;
     private final Network network = new Network(2);
     private final Map<String, Node> running = new ConcurrentHashMap<>();
@@ -105,7 +106,12 @@ final class Hosts implements AutoCloseable {
         Map<GroupId, ListMachine> machines = new ConcurrentHashMap<>();
         // So many expected replicas give the smallest log files.
         var config = new RatisHost.Config(
-                node, folder(name), remembers ? Files.createDirectories(memory(name)) : null, 1_000_000, fatal::add);
+                node,
+                folder(name),
+                remembers ? Files.createDirectories(memory(name)) : null,
+                1_000_000,
+                () -> freeBytes.getOrDefault(name, Long.MAX_VALUE),
+                fatal::add);
         UnaryOperator<String> addresses =
                 peer -> addressOf(name, peer.equals(node) ? name : machineOfNode.getOrDefault(peer, peer));
         RatisHost host = new RatisHost(config, deafened(name, client), server, addresses, (id, replica) -> {

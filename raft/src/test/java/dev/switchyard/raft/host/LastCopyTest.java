@@ -248,6 +248,11 @@ class LastCopyTest {
         hosts.hindrances(second).applying.complete(null);
         hosts.start(third);
         hosts.assertAllHeldBy(ABC);
+        hosts.freeBytes.put(second, 1L << 40);
+        cramped.custodian().makeRoom(cramped.running(), 1L << 60);
+        assertThat(bulk).as("that would not have made enough room").exists();
+
+        hosts.freeBytes.clear();
         cramped.fetcher().offer(offer);
         await("it has made room", () -> !Files.exists(bulk));
         hosts.assertAllHeldBy(ABC);

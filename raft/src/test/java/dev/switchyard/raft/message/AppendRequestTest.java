@@ -40,6 +40,7 @@ class AppendRequestTest {
                     previous,
                     true,
                     false,
+                    true,
                     List.of(members, events));
             Encoder body = new Encoder();
             List.of(sent.encode()).forEach(body::putRaw);

@@ -394,6 +394,10 @@ final class PartitionMachine implements ReplicatedMachine {
         return leadership != null;
     }
 
+    boolean followersLackRoom() {
+        return replica.followersLackRoom();
+    }
+
     long heldS() {
         Leadership leading = leadership;
         return leading == null ? 0 : leading.heldS();

@@ -190,6 +190,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
         if (shared.disk.isLow()
+                || machine.followersLackRoom()
                 || shared.link.isOnFullNode(GroupId.partition(partition))
                 || heldBytes.get() > maxHeldBytes) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED));
