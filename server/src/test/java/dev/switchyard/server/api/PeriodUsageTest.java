@@ -110,6 +110,14 @@ class PeriodUsageTest {
     }
 
     @Test
+    void theTenantMayBeNamedInTheQuery() throws IOException {
+        assertThat(client.get("/v1/usage?tenant=t&period=2026-12").json())
+                .isEqualTo(client.get(USAGE + "period=2026-12").json());
+        assertThat(client.get("/v1/usage?tenant=..&period=2026-12").status()).isEqualTo(200);
+        assertThat(client.get("/v1/usage?period=2026-12").status()).isEqualTo(400);
+    }
+
+    @Test
     void aRunningMonthIsPendingWithNoNumbers() throws IOException {
         JsonNode reply = client.get(JANUARY).json();
 

@@ -68,8 +68,11 @@ abstract class RoleCases {
         for (String path : List.of(window, "/v1/status", "/v1/changes", "/v1/late-events")) {
             assertThat(reader.get(path).body()).doesNotContain("rival", "own-portal");
         }
-        for (String path :
-                List.of(window + "?tenant=rival", "/v1/tenants/rival" + usage, "/v1/late-events?tenant=rival")) {
+        for (String path : List.of(
+                window + "?tenant=rival",
+                "/v1/tenants/rival" + usage,
+                "/v1" + usage + "&tenant=rival",
+                "/v1/late-events?tenant=rival")) {
             assertThat(reader.get(path).status()).isEqualTo(403);
         }
     }

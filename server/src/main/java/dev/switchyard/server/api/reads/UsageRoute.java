@@ -42,13 +42,20 @@ public final class UsageRoute {
         this.logTimeS = logTimeS;
     }
 
-    public Route route() {
-        return Route.get("/v1/tenants/{tenant}/usage", Access.READ, this::get)
-                .withQuery("window", "from", "to", "period", "zone", "so_far", "incomplete");
+    /** The second is for browsers, which cannot put the names "." and ".." in a path. */
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/tenants/{tenant}/usage", Access.READ, this::get)
+                        .withQuery("window", "from", "to", "period", "zone", "so_far", "incomplete"),
+                Route.get("/v1/usage", Access.READ, this::get)
+                        .withQuery("tenant", "window", "from", "to", "period", "zone", "so_far", "incomplete"));
     }
 
     private CompletableFuture<Response> get(Request request) {
-        String tenant = Objects.requireNonNull(request.visibleTenant());
+        String tenant = request.visibleTenant();
+        if (tenant == null) {
+            throw Problem.badRequest("give a 'tenant'");
+        }
         boolean listed = request.optional("window") != null;
         long sizeS = listed ? request.windowSizeS("window", settings) : settings.smallestS();
         WindowRun span = span(request, sizeS);

@@ -64,7 +64,7 @@ export async function lookUp(status) {
   try {
     const read = async (tenant) => {
       const [{ windows }, adjustments] = await Promise.all([
-        get(`v1/tenants/${encodeURIComponent(tenant)}/usage?${query}`),
+        get(`v1/usage?tenant=${encodeURIComponent(tenant)}&${query}`),
         adjustmentsOf(tenant, duration(sizeS)),
       ]);
       return { tenant, windows, adjustments };
