@@ -22,6 +22,7 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -177,7 +178,12 @@ public final class ExportCommand implements Subcommand {
         } catch (NoSuchFileException e) {
             throw Failure.wrongCall("no such folder: " + target.getParent());
         }
-        Disk.rename(draft, target.toAbsolutePath());
+        Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            Disk.sync(target.toAbsolutePath().resolveSibling("."));
+        } catch (IOException e) {
+            // A folder that may only be written, or is on some network mounts, cannot be synced. The file is whole.
+        }
         return summary;
     }
 
