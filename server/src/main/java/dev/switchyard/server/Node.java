@@ -14,6 +14,7 @@ import dev.switchyard.server.api.reads.AdjustedRowsRoute;
 import dev.switchyard.server.api.reads.AdjustmentsRoute;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.audit.Audits;
+import dev.switchyard.server.audit.BackfillMender;
 import dev.switchyard.server.audit.BacklogRoute;
 import dev.switchyard.server.audit.RestateRoute;
 import dev.switchyard.server.control.ControlPlane;
@@ -159,6 +160,7 @@ public final class Node implements AutoCloseable {
                 config.data(), config.charter(), readers, ledger, keep(new LedgerMemory(budget)), peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
         audits.serve(peerPort, partitions);
+        keep(new BackfillMender(settings, control, ledger, caller, readers.bulk(), () -> partitions.leads(0)));
         control.onChange(ledgerService::timelineChanged);
         control.onChange(partitions::timelineChanged);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerState;
@@ -16,6 +17,7 @@ import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.node.MemorySealedStore;
@@ -54,6 +56,25 @@ class FenceTest {
         assertThat(ledger.reads().leastBuilds()).isEqualTo(Map.of("v1", "v1-b1"));
         adjustBothWays("v1-b1");
         assertThat(ledger.reads().adjustments().newest()).isEqualTo(2);
+    }
+
+    @Test
+    void aRecomputeListsItsUnsealedWindowsBackfillsUntilTheNewBuildHasRestatedThem() {
+        tickThrough(1);
+        adjust(new AdjustmentSlice.Basis(0, 5, 5), WINDOW);
+        adjust(new AdjustmentSlice.Basis(0, 6, 6), new Window(2, WINDOW.startS() - 100));
+        LedgerOrder hold =
+                LedgerOrder.hold("v1", timeline.timeS(), "v1-b1", null, 0L, new LedgerOrder.Reach(0, 0, true, 0, null));
+        give(hold);
+        give(hold.replacement(timeline.timeS(), Map.of("v1", timeline.timeS())));
+
+        List<StaleBackfills.Stale> stale = ledger.reads().staleBackfills();
+        assertThat(stale).extracting(StaleBackfills.Stale::window).containsExactly(WINDOW);
+        assertThat(stale.get(0).buckets().stream()).containsExactly(Partitioner.bucket("acme"));
+        offer(List.of(stale.get(0).mended(Map.of("v1", "v1-b0"))));
+        assertThat(ledger.reads().staleBackfills()).isEqualTo(stale);
+        offer(List.of(stale.get(0).mended(Map.of("v1", "v1-b1"))));
+        assertThat(ledger.reads().staleBackfills()).isEmpty();
     }
 
     private void adjustBothWays(String build) {

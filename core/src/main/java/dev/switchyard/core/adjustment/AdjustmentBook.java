@@ -22,7 +22,9 @@ public final class AdjustmentBook {
     /** @param leastPosition new positions lie above it */
     public void take(AdjustmentSlice slice, long timeS, long leastPosition) {
         AdjustmentSlice.Basis basis = slice.basis();
-        if (new RestatedSpans(store).take(basis) || new Restaters(store).take(basis)) {
+        if (new RestatedSpans(store).take(basis)
+                || new Restaters(store).take(basis)
+                || new StaleBackfills(store).take(basis)) {
             return;
         }
         boolean restating = basis.partition() == AdjustmentSlice.Basis.RESTATING;

@@ -11,6 +11,7 @@ final class AdjustmentKeys {
     static final byte[] NEWEST = key('N');
     static final byte[] FINDING = key('F');
     static final byte[] RESTATERS = key('V');
+    static final byte[] STALE = key('D');
 
     private AdjustmentKeys() {}
 

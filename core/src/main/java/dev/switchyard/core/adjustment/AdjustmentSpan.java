@@ -34,17 +34,29 @@ public record AdjustmentSpan(
     /**
      * @param throughPosition the newest that this page took into account, and that the later ones must
      * @param more whether another page may follow
+     * @param stale whether some of the span's backfills are {@linkplain StaleBackfills yet to be put right}
      */
-    public record Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more) {
+    public record Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more, boolean stale) {
+        public Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more) {
+            this(blocks, throughPosition, more, false);
+        }
+
+        public Page staleIf(boolean isStale) {
+            return new Page(blocks, throughPosition, more, isStale);
+        }
+
         public Bytes encode() {
             Encoder out = new Encoder();
             out.putList(blocks, block -> block.write(out));
-            return out.putVarint(throughPosition).putBoolean(more).bytes();
+            return out.putVarint(throughPosition)
+                    .putBoolean(more)
+                    .putBoolean(stale)
+                    .bytes();
         }
 
         public static Page decode(Bytes bytes) {
             Decoder in = new Decoder(bytes);
-            return new Page(in.getList(AdjustmentBlock::read), in.getVarint(), in.getBoolean());
+            return new Page(in.getList(AdjustmentBlock::read), in.getVarint(), in.getBoolean(), in.getBoolean());
         }
     }
 
@@ -62,6 +74,21 @@ public record AdjustmentSpan(
         return new AdjustmentSpan(first, untilS, rows, afterPosition, page.throughPosition, place);
     }
 
+    public boolean includes(StaleBackfills.Stale stale) {
+        Window window = stale.window();
+        return window.sizeS() == first.sizeS()
+                && first.startS() <= window.startS()
+                && window.startS() < untilS
+                && buckets().anyMatch(stale.buckets()::contains);
+    }
+
+    private IntStream buckets() {
+        String tenant = rows.tenant();
+        return tenant != null
+                ? IntStream.of(Partitioner.bucket(tenant))
+                : Objects.requireNonNullElse(rows.buckets(), BucketSet.ALL).stream();
+    }
+
     public Page firstPage(AdjustmentView all) {
         AdjustmentView view = all.through(throughPosition);
         String tenant = rows.tenant();
@@ -76,10 +103,7 @@ public record AdjustmentSpan(
             }
             return hasRoom.getAsBoolean();
         };
-        IntStream buckets = tenant != null
-                ? IntStream.of(Partitioner.bucket(tenant))
-                : Objects.requireNonNullElse(rows.buckets(), BucketSet.ALL).stream();
-        buckets.takeWhile(bucket -> hasRoom.getAsBoolean()).forEach(bucket -> {
+        buckets().takeWhile(bucket -> hasRoom.getAsBoolean()).forEach(bucket -> {
             if (after == null || bucket > after.bucket) {
                 view.visit(first, 0, untilS, bucket, gather);
             } else if (bucket == after.bucket) {

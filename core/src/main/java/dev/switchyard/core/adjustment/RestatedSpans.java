@@ -36,6 +36,7 @@ public record RestatedSpans(SortedStore store) {
             long pieces = before.isEmpty() ? 0 : RestatedSpan.decode(before).pieces();
             put(new RestatedSpan(fromS, untilS, pieces + 1, false));
         } else if (basis.partition() == FINISHES) {
+            new StaleBackfills(store).forgetWithin(fromS, untilS);
             all().stream()
                     .filter(span -> span.fromS() >= fromS && span.untilS() <= untilS)
                     .forEach(span -> put(new RestatedSpan(span.fromS(), span.untilS(), span.pieces(), true)));

@@ -1,6 +1,7 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.control.cluster.Retention;
@@ -134,6 +135,15 @@ public final class LedgerReads {
     /** None shows until a restore is done. */
     public AdjustmentView adjustments() {
         return archive.adjustments.view().through(restoration.isAwaited() ? 0 : Long.MAX_VALUE);
+    }
+
+    public List<StaleBackfills.Stale> staleBackfills() {
+        return new StaleBackfills(adjustments().store()).all();
+    }
+
+    /** The newest that it has. */
+    public long epoch() {
+        return progress.routing().newestNumber();
     }
 
     /** By patched version, the oldest build whose adjustments are taken. */

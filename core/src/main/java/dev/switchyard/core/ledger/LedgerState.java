@@ -1,6 +1,8 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.Log;
+import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.rows.Commit;
@@ -140,6 +142,8 @@ public final class LedgerState {
             if (epoch.number() > epoch()) {
                 progress.addEpoch(epoch);
                 guarding.addEpoch(epoch);
+                AdjustmentView adjustments = archive.adjustments.view();
+                new StaleBackfills(adjustments.store()).note(epoch, adjustments, progress.routing(), settings);
             }
         }
         for (long tickS : advance.ticksS()) {

@@ -41,10 +41,12 @@ final class Recount {
     private final Restatement.Services node;
     private final Settings settings;
     private final RemoteAdjustments adjustments;
+    private final List<Long> sizesS;
     private final String version;
     private final Build build;
 
-    Recount(Restatement.Services node, String version, Build build) {
+    Recount(Restatement.Services node, List<Long> sizesS, String version, Build build) {
+        this.sizesS = sizesS;
         this.node = node;
         this.version = version;
         this.build = build;
@@ -53,7 +55,7 @@ final class Recount {
     }
 
     void requireSealed(Window span) {
-        for (long sizeS : settings.windowsS()) {
+        for (long sizeS : sizesS) {
             sealedRows(within(span, sizeS).toList(), Selection.NONE, RowShare.ALL);
         }
     }
@@ -116,7 +118,7 @@ final class Recount {
         WindowTables again = computeAgain(piece, cut);
         List<AdjustmentBlock> found = new ArrayList<>();
         long bytes = 0;
-        for (long sizeS : settings.windowsS()) {
+        for (long sizeS : sizesS) {
             List<Window> windows = within(piece.span, sizeS).toList();
             Map<Integer, List<Bytes>> sealed = sealedRows(windows, new Selection(null, piece.buckets), piece.rows);
             for (int i = 0; i < windows.size(); i++) {
@@ -170,7 +172,7 @@ final class Recount {
 
     Map<Window, List<AdjustmentBlock>> adjustmentsOf(Piece piece, long afterPosition, long throughPosition) {
         List<AdjustmentBlock> found = new ArrayList<>();
-        for (long sizeS : settings.windowsS()) {
+        for (long sizeS : sizesS) {
             AdjustmentSpan left = new AdjustmentSpan(
                     new Window(sizeS, piece.span.startS()),
                     piece.span.endS(),

@@ -30,9 +30,7 @@ public final class RestateRoute implements AutoCloseable {
     private final Semaphore turn = new Semaphore(1);
 
     public RestateRoute(Settings settings, ClusterLink link, RemoteLedger ledger, GroupCaller caller, Executor pool) {
-        long maxBytes = Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 64);
-        node = new Restatement.Services(
-                settings, link, ledger, new Replays(caller, pool), Long.getLong("switchyard.restateBytes", maxBytes));
+        node = Restatement.Services.of(settings, link, ledger, caller, pool);
     }
 
     public List<Route> routes() {

@@ -5,6 +5,7 @@ import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.Restaters;
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.worker.Build;
@@ -19,6 +20,7 @@ import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.transport.Futures;
+import dev.switchyard.transport.GroupCaller;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the sealed windows within a span again, and records how they differ from their adjusted totals. It works in
- * pieces, oldest first: some windows, and as many buckets, or rows of one bucket, as fit its memory. Each piece is right by itself, so a run that
- * fails half way is simply run again. It blocks its thread.
+ * pieces, oldest first: some windows, and as many buckets, or rows of one bucket, as fit its memory. Each piece is right
+ * by itself, so a run that fails half way is simply run again. It blocks its thread.
  */
 final class Restatement {
     private static final int SMALLEST_WINDOWS_AT_ONCE = 64;
@@ -47,7 +50,18 @@ final class Restatement {
     private static final int BLOCKS_AT_ONCE = 2000;
 
     /** @param maxBytes what the rows of one piece may take */
-    record Services(Settings settings, ClusterLink link, RemoteLedger ledger, Replays replays, long maxBytes) {}
+    record Services(Settings settings, ClusterLink link, RemoteLedger ledger, Replays replays, long maxBytes) {
+        static Services of(
+                Settings settings, ClusterLink link, RemoteLedger ledger, GroupCaller caller, Executor pool) {
+            long maxBytes = Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 64);
+            return new Services(
+                    settings,
+                    link,
+                    ledger,
+                    new Replays(caller, pool),
+                    Long.getLong("switchyard.restateBytes", maxBytes));
+        }
+    }
 
     private final Services node;
     private final Settings settings;
@@ -57,6 +71,8 @@ final class Restatement {
     private final String version;
     private final Build build;
     private final boolean dryRun;
+    /** False while it mends stale backfills, which the ledger lists itself. */
+    private final boolean marksSpan;
 
     private final List<RestateReport.Difference> listed = new ArrayList<>();
     /** By {@link RowShare#meterOf}, the names of the distinct meters that differ, and that were compared in parts. */
@@ -67,14 +83,38 @@ final class Restatement {
     private boolean hasOffered;
 
     Restatement(Services node, long fromS, long untilS, String version, Build build, boolean dryRun) {
+        this(node, new Window(untilS - fromS, fromS), node.settings.windowsS(), version, build, dryRun, true);
+    }
+
+    private Restatement(
+            Services node,
+            Window whole,
+            List<Long> sizesS,
+            String version,
+            Build build,
+            boolean dryRun,
+            boolean marksSpan) {
+        this.whole = whole;
+        this.marksSpan = marksSpan;
         this.node = node;
         this.version = version;
         this.build = build;
         this.dryRun = dryRun;
         settings = node.settings;
         adjustments = node.ledger.adjustments();
-        recount = new Recount(node, version, build);
-        whole = new Window(untilS - fromS, fromS);
+        recount = new Recount(node, sizesS, version, build);
+    }
+
+    /** Restates that one window, and only those buckets. */
+    static void mend(Services node, StaleBackfills.Stale stale, String version, Build build) {
+        Window window = stale.window();
+        Restatement one = new Restatement(node, window, List.of(window.sizeS()), version, build, false, false);
+        one.check();
+        one.restateOrSplit(new Piece(window, stale.buckets(), RowShare.ALL));
+        if (one.leftOut != null) {
+            throw new Problem(409, one.leftOut + " has too many members to restate on this node");
+        }
+        one.adjustments.offer(stale.mended(Map.of(version, build.id()))).join();
     }
 
     RestateReport run() {
@@ -249,9 +289,11 @@ final class Restatement {
 
     private void beginAPiece() {
         hasOffered = true;
-        adjustments
-                .offer(RestatedSpans.beginningAPiece(whole.startS(), whole.endS()))
-                .join();
+        if (marksSpan) {
+            adjustments
+                    .offer(RestatedSpans.beginningAPiece(whole.startS(), whole.endS()))
+                    .join();
+        }
     }
 
     private void note(AdjustmentBlock block) {

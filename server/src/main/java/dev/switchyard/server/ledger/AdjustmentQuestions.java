@@ -3,19 +3,24 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.RestatedSpans;
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
+import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.server.runtime.Readers;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** How the ledger's leader answers {@link RemoteAdjustments}. Adjustments are all in its root group. */
 final class AdjustmentQuestions {
@@ -38,14 +43,26 @@ final class AdjustmentQuestions {
     }
 
     private static Question cut() {
-        return Question.of(reads -> Json.encode(new RemoteAdjustments.Cut(
-                        reads.adjustments().newest(),
-                        IntStream.range(0, reads.logs())
-                                .mapToObj(reads.adjustments()::cursor)
-                                .toList(),
-                        new RestatedSpans(reads.adjustments().store()).all(),
-                        reads.leastBuilds())))
-                .after(null);
+        return Question.of(reads -> Json.encode(cutOf(reads))).after(null);
+    }
+
+    /** A window that is due counts as a restatement that has not finished, so that exports wait for it. */
+    private static RemoteAdjustments.Cut cutOf(LedgerReads reads) {
+        AdjustmentView view = reads.adjustments();
+        List<StaleBackfills.Stale> stale = reads.staleBackfills();
+        List<StaleBackfills.Stale> due =
+                stale.stream().filter(each -> reads.isSealed(each.window())).toList();
+        Stream<RestatedSpan> unfinished = due.stream()
+                .map(each ->
+                        new RestatedSpan(each.window().startS(), each.window().endS(), 0, false));
+        return new RemoteAdjustments.Cut(
+                view.newest(),
+                IntStream.range(0, reads.logs()).mapToObj(view::cursor).toList(),
+                Stream.concat(new RestatedSpans(view.store()).all().stream(), unfinished)
+                        .toList(),
+                reads.leastBuilds(),
+                due,
+                stale.isEmpty() ? reads.epoch() : 0);
     }
 
     private static Question page(RemoteAdjustments.PageQuery query, long waitMs) {
@@ -68,7 +85,14 @@ final class AdjustmentQuestions {
     }
 
     private static Question blocks(AdjustmentSpan span) {
-        return read(view -> span.firstPage(view).encode(), threads -> threads.of(span.rows()));
+        return Question.inTwoParts(
+                        reads -> {
+                            AdjustmentView view = reads.adjustments();
+                            boolean stale = reads.staleBackfills().stream().anyMatch(span::includes);
+                            return () -> span.firstPage(view).staleIf(stale).encode();
+                        },
+                        threads -> threads.of(span.rows()))
+                .after(null);
     }
 
     private static Question read(Function<AdjustmentView, Bytes> answer, Function<Readers, Executor> threads) {

@@ -6,6 +6,7 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.adjustment.RestatedSpan;
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
@@ -26,9 +27,16 @@ public final class RemoteAdjustments {
      *
      * @param cursors by partition, which backfills are among them
      * @param leastBuilds by patched version, the oldest build whose adjustments are taken
+     * @param due the sealed windows whose backfills are stale
+     * @param mendedEpoch no recompute up to this epoch has left a stale backfill, even in an unsealed window
      */
     public record Cut(
-            long newest, List<BackfillCursor> cursors, List<RestatedSpan> restated, Map<String, String> leastBuilds) {
+            long newest,
+            List<BackfillCursor> cursors,
+            List<RestatedSpan> restated,
+            Map<String, String> leastBuilds,
+            List<StaleBackfills.Stale> due,
+            long mendedEpoch) {
         /** A node's own copy of the builds may be old. */
         public Cut requireCurrent(Map<String, String> builds) {
             if (Build.isAnyOlder(builds, leastBuilds)) {

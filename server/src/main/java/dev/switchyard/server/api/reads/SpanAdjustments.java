@@ -36,6 +36,7 @@ final class SpanAdjustments {
     private final Map<Window, RowTable> replaced = new TreeMap<>();
     private final List<AdjustmentBlock> kept = new ArrayList<>();
     private long throughPosition = Long.MAX_VALUE;
+    private boolean stale;
     private long bytes;
     private long replacedBytes;
 
@@ -80,6 +81,11 @@ final class SpanAdjustments {
         }
     }
 
+    /** Whether a recompute has yet to put some of them right. */
+    boolean areStale() {
+        return stale;
+    }
+
     boolean areMany() {
         return bytes > MOST_KEPT_BYTES;
     }
@@ -115,6 +121,7 @@ final class SpanAdjustments {
                 .thenComposeAsync(
                         page -> {
                             throughPosition = page.throughPosition();
+                            stale |= page.stale();
                             page.blocks().forEach(visitor);
                             AdjustmentSpan rest = span.after(page);
                             return rest == null

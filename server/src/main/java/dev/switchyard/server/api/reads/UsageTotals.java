@@ -7,6 +7,7 @@ import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.WindowRead;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,12 @@ record UsageTotals(int group, SpanAdjustments adjustments, AdjustedRows adjusted
     void requireBackfillsIf(boolean sealed) {
         if (sealed && !backfillsAwaited) {
             throw new BackfillsUnchecked();
+        }
+        if (sealed && adjustments.areStale()) {
+            throw new Problem(
+                    503,
+                    "the backfills of a recomputed window are being restated; ask again, and if this lasts, export names"
+                            + " the span to restate");
         }
     }
 

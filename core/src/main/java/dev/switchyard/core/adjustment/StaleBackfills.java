@@ -1,0 +1,126 @@
+package dev.switchyard.core.adjustment;
+
+import dev.switchyard.core.block.EventRange;
+import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The windows that were recomputed, and whose backfills are still as the replaced build made them. An adjustment never
+ * changes, so each is restated once it has sealed. Until then nothing calls its adjusted totals sealed.
+ */
+public record StaleBackfills(SortedStore store) {
+    private static final int MARK = -5;
+
+    /**
+     * @param epoch that of the recompute
+     * @param buckets those that have such backfills
+     * @param like a version with the new build's code, in case this one is retired meanwhile
+     */
+    public record Stale(
+            long epoch,
+            Window window,
+            BucketSet buckets,
+            String version,
+            @Nullable String like) {
+        /** Says that a build has restated it. The epoch stands where a backfill counts restatements. */
+        public AdjustmentSlice mended(Map<String, String> builds) {
+            return AdjustmentSlice.empty(
+                    new AdjustmentSlice.Basis(MARK, window.startS(), window.endS(), EventRange.ALL, epoch, builds));
+        }
+    }
+
+    public List<Stale> all() {
+        Bytes stored = store.get(AdjustmentKeys.STALE);
+        return stored.isEmpty() ? List.of() : new Decoder(stored).getList(in -> in.getJson(Stale.class));
+    }
+
+    /** Takes every epoch. The recomputes of releases up to 0.3 have no reach, and their entries must do what they did. */
+    public void note(Epoch epoch, AdjustmentView view, Routing routing, Settings settings) {
+        LedgerOrder order = epoch.order();
+        LedgerOrder.Reach reach = order == null || order.kind() != LedgerOrder.Kind.REPLACE ? null : order.reach();
+        if (order == null || reach == null || reach.onlyGuard() != 0) {
+            return;
+        }
+        touchedBy(order, view, routing, settings).forEach((window, buckets) -> {
+            if (!Sealing.covers(order.sealedS(), window, routing, settings) && !wasCompared(window, order, routing)) {
+                forget(old -> old.window.equals(window) && old.version.equals(order.version()));
+                Stale found = new Stale(
+                        epoch.number(), window, BucketSet.of(buckets.stream()), order.version(), order.like());
+                put(Stream.concat(all().stream(), Stream.of(found)).toList());
+            }
+        });
+    }
+
+    /** The version's own buckets in which it has made adjustments, for each window that may be unsealed. */
+    private static Map<Window, BitSet> touchedBy(
+            LedgerOrder order, AdjustmentView view, Routing routing, Settings settings) {
+        long sealedS = order.sealedS().values().stream().min(Long::compare).orElse(0L);
+        Map<Window, BitSet> touched = new TreeMap<>();
+        for (long sizeS : settings.windowsS()) {
+            Window first = Window.containing(sizeS, sealedS - settings.latenessS() - settings.graceS());
+            BucketSet.ALL.stream()
+                    .forEach(bucket -> view.visit(first, 0, order.atS() + 1, bucket, block -> {
+                        String owner = routing.at(block.window().startS()).owner(bucket);
+                        if (block.version().equals(owner) && owner.equals(order.version())) {
+                            touched.computeIfAbsent(block.window(), added -> new BitSet())
+                                    .set(bucket);
+                        }
+                        return true;
+                    }));
+        }
+        return touched;
+    }
+
+    /** Under a guard that allows no difference, its backfills are the model's already. */
+    private static boolean wasCompared(Window window, LedgerOrder order, Routing routing) {
+        GuardTerms guard = routing.guardOf(window.startS());
+        return guard != null
+                && order.follows(guard)
+                && !order.outdatesGuardAt(window.startS())
+                && guard.expectDiff().isEmpty()
+                && guard.tolerancePercent() == 0;
+    }
+
+    /** Returns whether it was a mark. */
+    boolean take(AdjustmentSlice.Basis basis) {
+        if (basis.partition() == MARK) {
+            forget(each -> each.epoch == basis.restatements()
+                    && each.window.startS() == basis.from()
+                    && each.window.endS() == basis.through());
+        }
+        return basis.partition() == MARK;
+    }
+
+    /** An operator has restated that span, or given it up. */
+    void forgetWithin(long fromS, long untilS) {
+        forget(each -> fromS <= each.window.startS() && each.window.endS() <= untilS);
+    }
+
+    private void forget(Predicate<Stale> done) {
+        List<Stale> before = all();
+        if (before.stream().anyMatch(done)) {
+            put(before.stream().filter(done.negate()).toList());
+        }
+    }
+
+    private void put(List<Stale> all) {
+        Encoder out = new Encoder();
+        store.put(AdjustmentKeys.STALE, out.putList(all, out::putJson).bytes());
+    }
+}
