@@ -196,6 +196,10 @@ class BackfillTest {
                         .withPatience(Duration.ZERO)
                         .usage("poison", 10, LONG_AGO, LONG_AGO.plusSeconds(10)))
                 .hasMessageContaining("not adjustments yet");
+        for (int other = 0; other < 8; other++) {
+            assertThat(biller.invoice("bystander-" + other, Window.containing(10, LONG_AGO.getEpochSecond())))
+                    .isEqualTo(" / ");
+        }
         CLUSTER.done("deploy", "v3");
         CLUSTER.done("patch", "v2", "--like", "v3");
 

@@ -16,6 +16,7 @@ import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -46,7 +47,7 @@ final class Replays {
     static void serve(RpcRegistry peerPort, Partitions partitions) {
         peerPort.register(RECOMPUTE, body -> recompute(decode(body, Replay.class), partitions));
         peerPort.register(PREPARE, body -> prepare(decode(body, Preparation.class), partitions));
-        peerPort.register(BackfillBacklog.METHOD, body -> recorded(new Decoder(body).getInt(), partitions));
+        peerPort.register(BackfillBacklog.METHOD, body -> recorded(new Decoder(body), partitions));
         peerPort.register(LogDues.METHOD, body -> due(new Decoder(body), partitions));
     }
 
@@ -81,10 +82,11 @@ final class Replays {
                         }));
     }
 
-    private static CompletableFuture<Bytes> recorded(int partition, Partitions partitions) {
+    private static CompletableFuture<Bytes> recorded(Decoder in, Partitions partitions) {
+        int partition = in.getInt();
         requireLeading(partitions, partition);
         return partitions
-                .whenRecorded(partition)
+                .whenRecorded(partition, in.hasMore() ? OptionalInt.of(in.getInt()) : OptionalInt.empty())
                 .orTimeout(BackfillBacklog.PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .handle((recorded, timeout) ->
                         new Encoder().putBoolean(timeout == null).bytes());

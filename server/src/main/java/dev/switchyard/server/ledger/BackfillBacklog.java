@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Asks logs' leaders whether every event that was answered {@code adjusted} is in the adjustments, as an invoice needs. */
 public final class BackfillBacklog {
-    /** A log's number, answered by whether the ledger has all its backfills. */
+    /** A log's number and perhaps a bucket, answered by whether the ledger has all their backfills. */
     public static final int METHOD = 86;
 
     /** How long a log's leader waits for that. */
@@ -31,7 +32,7 @@ public final class BackfillBacklog {
     public CompletableFuture<Integer> logsBehind() {
         return adjustments
                 .cut()
-                .thenCompose(cut -> behind(IntStream.range(0, cut.cursors().size())));
+                .thenCompose(cut -> behind(IntStream.range(0, cut.cursors().size()), Bytes.EMPTY));
     }
 
     /** Of those that can hold the tenant's events. */
@@ -39,7 +40,8 @@ public final class BackfillBacklog {
         return adjustments
                 .cut()
                 .thenCompose(cut -> behind(
-                        logsOf(tenant, settings.partitioner(), cut.cursors().size())));
+                        logsOf(tenant, settings.partitioner(), cut.cursors().size()),
+                        new Encoder().putVarint(Partitioner.bucket(tenant)).bytes()));
     }
 
     /** A backfill stays in the log that took it, so the logs from before each split count too. */
@@ -51,12 +53,12 @@ public final class BackfillBacklog {
                 .distinct();
     }
 
-    private CompletableFuture<Integer> behind(IntStream logs) {
+    private CompletableFuture<Integer> behind(IntStream logs, Bytes bucket) {
         return logs.mapToObj(log -> caller.call(
                                 GroupId.partition(log),
                                 METHOD,
                                 PATIENCE.multipliedBy(3),
-                                new Encoder().putVarint(log).bytes())
+                                new Encoder().putVarint(log).putRaw(bucket).bytes())
                         .thenApply(reply -> new Decoder(reply).getBoolean() ? 0 : 1))
                 .reduce(CompletableFuture.completedFuture(0), (some, more) -> some.thenCombine(more, Integer::sum));
     }

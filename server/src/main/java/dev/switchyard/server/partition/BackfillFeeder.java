@@ -18,8 +18,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -30,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class BackfillFeeder implements Backfiller.Host {
     private static final Logger LOG = LoggerFactory.getLogger(BackfillFeeder.class);
 
+    /** Most backfills are recorded sooner, and then no entry needs reading. */
+    private static final long LOOK_AFTER_MS = 300;
+
     private record Waiter(long serial, CompletableFuture<Void> recorded) {}
 
     private final int partition;
@@ -39,6 +45,7 @@ final class BackfillFeeder implements Backfiller.Host {
     private final Backfiller backfiller;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Set<Lane> stuck = new HashSet<>();
+    private final WaitingBuckets waitingBuckets;
     private long recordedSerial;
     private boolean closed;
 
@@ -47,6 +54,7 @@ final class BackfillFeeder implements Backfiller.Host {
         this.source = source;
         this.node = node;
         this.leader = leader;
+        waitingBuckets = new WaitingBuckets(this::read, source.loop());
         backfiller = new Backfiller(node.settings(), partition, Backfiller.Limits.USUAL, this);
     }
 
@@ -56,14 +64,25 @@ final class BackfillFeeder implements Backfiller.Host {
         }
     }
 
-    /** Completes the future once the ledger has every backfill that is in the log now. It may never. */
-    void whenRecorded(CompletableFuture<Void> recorded) {
+    /** Completes the future once the ledger has every backfill that is in the log now, or only a bucket's. It may never. */
+    void whenRecorded(OptionalInt bucket, CompletableFuture<Void> recorded) {
         NavigableSet<Long> unrecorded = source.state().unrecordedBackfills().navigableKeySet();
         if (unrecorded.isEmpty() || unrecorded.last() <= recordedSerial) {
             recorded.complete(null);
         } else {
             waiters.removeIf(waiter -> waiter.recorded.isDone());
-            waiters.add(new Waiter(unrecorded.last(), recorded));
+            Waiter waiter = new Waiter(unrecorded.last(), recorded);
+            waiters.add(waiter);
+            bucket.ifPresent(only -> source.loop().after(LOOK_AFTER_MS, () -> excuse(only, waiter)));
+        }
+    }
+
+    /** One tenant's stuck backfill must not keep the others from their invoices. */
+    private void excuse(int bucket, Waiter waiter) {
+        if (!closed && !waiter.recorded.isDone()) {
+            Map<Long, Long> waiting = new TreeMap<>(
+                    source.state().unrecordedBackfills().subMap(recordedSerial, false, waiter.serial, true));
+            waitingBuckets.completeIfAbsent(bucket, waiting.entrySet().iterator(), waiter.recorded);
         }
     }
 
@@ -84,7 +103,11 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void read(long index, Consumer<Bytes> entry, Runnable failed) {
-        deliver(CompletableFuture.supplyAsync(() -> stored(index), source.readers()), entry, failed);
+        deliver(read(index), entry, failed);
+    }
+
+    private CompletableFuture<Bytes> read(long index) {
+        return CompletableFuture.supplyAsync(() -> stored(index), source.readers());
     }
 
     private Bytes stored(long index) {
@@ -132,6 +155,7 @@ final class BackfillFeeder implements Backfiller.Host {
         if (serial > recordedSerial) {
             recordedSerial = serial;
             leader.recordedBackfills(serial);
+            waitingBuckets.forgetThrough(serial);
             clearStuck();
         }
         while (!waiters.isEmpty() && waiters.element().serial <= serial) {

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -317,8 +318,8 @@ final class PartitionMachine implements ReplicatedMachine {
         });
     }
 
-    /** Completes once the ledger has every backfill that is in the log now. It may never. */
-    CompletableFuture<Void> whenRecorded() {
+    /** Completes once the ledger has every backfill that is in the log now, or only a bucket's. It may never. */
+    CompletableFuture<Void> whenRecorded(OptionalInt bucket) {
         CompletableFuture<Void> recorded = new CompletableFuture<>();
         // A leader that was deposed while frozen would not know of later backfills.
         replica.confirmLeading()
@@ -326,7 +327,7 @@ final class PartitionMachine implements ReplicatedMachine {
                         () -> {
                             Leadership leading = leadership;
                             if (leading != null) {
-                                leading.whenRecorded(recorded);
+                                leading.whenRecorded(bucket, recorded);
                             }
                         },
                         loop);

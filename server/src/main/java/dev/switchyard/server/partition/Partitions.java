@@ -32,6 +32,7 @@ import java.time.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -237,8 +238,13 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     /** Completes once the ledger has every backfill that is in the partition's log now. It may never. */
     public CompletableFuture<Void> whenRecorded(int partition) {
+        return whenRecorded(partition, OptionalInt.empty());
+    }
+
+    /** With a bucket, only that one's backfills count. */
+    public CompletableFuture<Void> whenRecorded(int partition, OptionalInt bucket) {
         PartitionMachine machine = machines.get(partition);
-        return machine == null ? new CompletableFuture<>() : machine.whenRecorded();
+        return machine == null ? new CompletableFuture<>() : machine.whenRecorded(bucket);
     }
 
     /** See {@link PartitionMachine#dueS}. */
