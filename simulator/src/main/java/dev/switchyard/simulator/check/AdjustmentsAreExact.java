@@ -7,6 +7,7 @@ import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Partitioner;
@@ -63,7 +64,11 @@ public final class AdjustmentsAreExact {
         }
     }
 
-    void offered(AdjustmentSlice slice, long timeS) {
+    /** @param leastBuilds by version; a slice of an older build must count in no replica */
+    void offered(AdjustmentSlice slice, long timeS, Map<String, String> leastBuilds) {
+        if (Build.isAnyOlder(slice.basis().builds(), leastBuilds)) {
+            return;
+        }
         int partition = slice.basis().partition();
         long before = book.view().newest();
         book.take(slice, timeS, 0);

@@ -102,7 +102,10 @@ public final class Referee {
         } else {
             noteHolds(group, entry);
             ledger(group).apply(entry);
-            LedgerEntry.decode(entry).adjustments().forEach(slice -> adjustments.offered(slice, ledger.timeS()));
+            LedgerEntry.decode(entry)
+                    .adjustments()
+                    .forEach(slice -> adjustments.offered(
+                            slice, ledger.timeS(), ledger.reads().leastBuilds()));
             followChanges();
         }
     }
