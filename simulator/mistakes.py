@@ -203,6 +203,13 @@ MISTAKES = {
         ("Sealing", "return held == null ? sealedS.applyAsLong(owner) >= sealsAtS : covers(held, window, routing, settings);",
          "return held != null || sealedS.applyAsLong(owner) >= sealsAtS;"),
     ],
+    "a patch has no fence": [
+        ("Replacements", "case FENCE -> patches.put(version, order);", "case FENCE -> {}"),
+    ],
+    "the guard's repair needs the founding jar to be whole": [
+        ("VersionRules", "Build build = nextBuild(name,", "Build build = newBuild(name,"),
+        ("ControlState", "|| (upgraded && inUse(sha256))", ""),
+    ],
     "a recompute drops what the owner has added since": [
         ("Replacements", "rows.takeAll(later);", "later.discard();"),
     ],

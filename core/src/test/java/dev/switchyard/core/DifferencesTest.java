@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +68,30 @@ class DifferencesTest {
         Comparison inShadow = Differences.between(new Window(60, 0), epoch, "v2", 62, base, candidate, 1);
 
         assertThat(List.of(guarded, inShadow)).extracting(Comparison::forbidden).containsOnly(forbidden);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"99, true", "110, true", "89, false", "111, false"})
+    void aToleranceAppliesToADistinctRowAndNotToEachMember(int members, boolean allowed) {
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", 10, List.of());
+        Epoch epoch = new Epoch(2, 0, Map.of("v2", BucketSet.ALL), Map.of(), guard, null, null);
+
+        Comparison found = Differences.between(new Window(60, 0), epoch, "v1", 62, users(members), users(100), 1);
+
+        assertThat(found.differing()).isEqualTo(Math.abs(members - 100));
+        assertThat(found.forbidden()).isEqualTo(allowed ? 0 : found.differing());
+    }
+
+    /** Beside a larger tenant, which must not hide the difference. */
+    private static RowTable users(int members) {
+        RowTable table = new RowTable();
+        Map.of("acme", members, "large", 1000).forEach((tenant, count) -> {
+            for (int user = 0; user < count; user++) {
+                Bytes series = new RowKey("users", Aggregate.DISTINCT, new TreeMap<>(), "u" + user).seriesOf(tenant);
+                table.add(series.array(), series.offset(), series.length(), 1, new Amount());
+            }
+        });
+        return table;
     }
 
     private static Comparison compare(RowTable owners, RowTable other, int limit) {

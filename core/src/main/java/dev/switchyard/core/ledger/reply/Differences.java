@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the owners' rows of a window with another computation of it, for shadows and audits. */
@@ -42,6 +44,7 @@ public final class Differences {
     private final String version;
     private final int limit;
     private final PriorityQueue<Comparison.Difference> largest = new PriorityQueue<>(BY_SIZE);
+    private final DistinctRows distinct = new DistinctRows();
     private int rows;
     private int shared;
     private int differing;
@@ -58,6 +61,9 @@ public final class Differences {
     public static Comparison between(
             Window window, Epoch epoch, String version, long asOfS, RowTable owners, RowTable other, int limit) {
         Differences found = new Differences(epoch, version, limit);
+        if (found.hasTolerance()) {
+            found.distinct.add(owners, other);
+        }
         found.compare(owners, other);
         return found.result(window, asOfS);
     }
@@ -66,11 +72,18 @@ public final class Differences {
     public static Comparison between(
             Window window, Epoch epoch, String version, long asOfS, Rows owners, Rows other, int limit) {
         Differences found = new Differences(epoch, version, limit);
+        if (found.hasTolerance()) {
+            forEachPage(owners, other, found.distinct::add);
+        }
+        forEachPage(owners, other, found::compare);
+        return found.result(window, asOfS);
+    }
+
+    private static void forEachPage(Rows owners, Rows other, BiConsumer<RowTable, RowTable> receiver) {
         Alignment.forEach(
                 owners.pages(BucketSet.ALL),
                 other.pages(BucketSet.ALL),
-                (left, right) -> found.compare(table(left), table(right)));
-        return found.result(window, asOfS);
+                (left, right) -> receiver.accept(table(left), table(right)));
     }
 
     /** For rows that are known to be equal. */
@@ -146,19 +159,20 @@ public final class Differences {
         BigDecimal ownerSum = result(table.aggregate(row), ownerState);
         BigDecimal otherSum = result(table.aggregate(row), otherState);
         differing++;
-        noteShare(BigDecimal.valueOf(ownerState.count()), BigDecimal.valueOf(otherState.count()));
-        noteShare(ownerSum, otherSum);
+        DistinctRows.Pair whole = distinct.around(table, row);
+        BigDecimal ownerCount = BigDecimal.valueOf(whole == null ? ownerState.count() : whole.owners().count);
+        BigDecimal otherCount = BigDecimal.valueOf(whole == null ? otherState.count() : whole.other().count);
+        BigDecimal ownerValue = whole == null ? ownerSum : BigDecimal.valueOf(whole.owners().members);
+        BigDecimal otherValue = whole == null ? otherSum : BigDecimal.valueOf(whole.other().members);
+        noteShare(ownerCount, otherCount);
+        noteShare(ownerValue, otherValue);
         GuardTerms guard = epoch.guard();
         boolean allowed = guard != null
                 && guard.allows(
                         table.key(row).meter(),
                         guard.tolerancePercent() == 0
                                 ? 1
-                                : Math.max(
-                                        share(
-                                                BigDecimal.valueOf(ownerState.count()),
-                                                BigDecimal.valueOf(otherState.count())),
-                                        share(ownerSum, otherSum)));
+                                : Math.max(share(ownerCount, otherCount), share(ownerValue, otherValue)));
         forbidden += allowed ? 0 : 1;
         Comparison.Difference least = largest.size() < limit ? null : largest.peek();
         if (least != null
@@ -224,11 +238,16 @@ public final class Differences {
 
     /** What a difference is a share of. In shadow the base is the owner, and under the guard it is the other side. */
     private BigDecimal measure(BigDecimal owners, BigDecimal other) {
-        GuardTerms guard = epoch.guard();
-        if (guard == null || !guard.ofBase() || guard.tolerancePercent() == 0) {
+        if (!hasTolerance()) {
             return owners.abs().max(other.abs());
         }
-        return (version.equals(guard.base()) ? other : owners).abs();
+        return (version.equals(Objects.requireNonNull(epoch.guard()).base()) ? other : owners).abs();
+    }
+
+    /** False under a guard of release 0.3, whose comparisons must come out as they did. */
+    private boolean hasTolerance() {
+        GuardTerms guard = epoch.guard();
+        return guard != null && guard.ofBase() && guard.tolerancePercent() > 0;
     }
 
     private static BigDecimal gap(BigDecimal one, BigDecimal other) {
