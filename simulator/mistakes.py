@@ -214,7 +214,7 @@ MISTAKES = {
         ("Replacements", "rows.takeAll(later);", "later.discard();"),
     ],
     "the ledger takes a backfill that is offered again": [
-        ("AdjustmentBook", "if (!restating && basis.from() <= cursor(basis.partition()))", "if (false)"),
+        ("AdjustmentBook", "if (!restating && !basis.follows(view().standing(basis.partition())))", "if (false)"),
     ],
     "the log is trimmed past a backfill that the ledger lacks": [
         ("PartitionState", "|| holdsUnrecordedThrough(point.index())", ""),
@@ -226,7 +226,7 @@ MISTAKES = {
         ("Admission", "codes[i] == Verdict.TOO_LATE.code()", "Verdict.of(codes[i]) == Verdict.TOO_LATE"),
     ],
     "a backfill goes to today's owner": [
-        ("BackfillStep", "deployed.contains(owned.owner) ? owned.owner : baseOf(all, deployed)", "baseOf(all, deployed)"),
+        ("BackfillStep", "deployed.contains(wanted) ? wanted : baseOf(all, deployed)", "baseOf(all, deployed)"),
     ],
     "a guarded window's backfill is not compared": [
         ("BackfillStep", "if (found.forbidden() == 0)", "if (true)"),

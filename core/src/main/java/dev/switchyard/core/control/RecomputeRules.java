@@ -43,6 +43,12 @@ final class RecomputeRules {
                 supersedes != 0 && !Objects.equals(like, orderOf(supersedes).like());
         Scope scope = checkedScope(version, needsWholeLog ? null : like, order);
         Outcome patched = versions.patch(patch);
+        if (state.isUpgraded()
+                && scope.replayAfterS() == null
+                && state.timeline.routing().newest().owners().containsKey(version)) {
+            // The guard may end before the new build runs. This keeps the log for the windows that follow.
+            scope = new Scope(scope.needed(), state.timeS(), null);
+        }
         hold(version, patched.reply().path("build").asText(), like, scope, supersedes);
         return recomputing(patched, version);
     }
@@ -137,6 +143,14 @@ final class RecomputeRules {
             Scope scope = scope(hold.version(), null, replace.sealedS());
             if (scope.needed() && scope.gap() == null) {
                 hold(hold.version(), hold.build(), null, scope, 0);
+                return;
+            }
+        }
+        if (hold.reach() != null && hold.reach().onlyGuard() == 0 && hold.replayAfterS() == null) {
+            // It needed no replay then, but unguarded windows may have opened since, under the old build.
+            Scope scope = scope(hold.version(), hold.like(), replace.sealedS());
+            if (scope.replayAfterS() != null) {
+                hold(hold.version(), hold.build(), hold.like(), scope, 0);
                 return;
             }
         }

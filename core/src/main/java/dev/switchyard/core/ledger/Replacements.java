@@ -53,7 +53,7 @@ final class Replacements {
         switch (order.kind()) {
             case HOLD -> hold(new Replacement(epoch, order, space));
             case REPLACE -> beginReplacing(order);
-            case RELEASE -> end(version);
+            case RELEASE -> release(version);
             case WAIVE -> guarded.waive(version);
             case FENCE -> patches.put(version, order);
         }
@@ -87,6 +87,26 @@ final class Replacements {
         boolean waits = replacement.isOrdered() && !replacement.done && !progress.isRoot();
         progress.cursors(Lane.owner(replacement.order.version()))
                 .capAt(waits ? replacement.order.atS() : Long.MAX_VALUE);
+    }
+
+    /**
+     * A shard that has yet to hear of this may still carry out the last order to replace. So windows stay held until all
+     * have passed that order's tick, each with its rows replaced or not.
+     */
+    private void release(String version) {
+        Replacement replacement = underWay.get(version);
+        LedgerOrder last = fences.get(version);
+        if (replacement == null
+                || last == null
+                || last.reach() == null
+                || settings.ledgerShards() == 1
+                || progress.lowestS(Lane.owner(version)) > last.atS()) {
+            end(version);
+            return;
+        }
+        replacement.order = last;
+        replacement.done = true;
+        abandon(replacement);
     }
 
     private void end(String version) {

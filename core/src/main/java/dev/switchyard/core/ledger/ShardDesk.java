@@ -5,9 +5,12 @@ import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.ledger.ShardReportReply.LaneStanding;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.LedgerVitals;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A shard's side of its exchange with the root. */
 record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows, Guarding guarding) {
@@ -17,9 +20,7 @@ record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows,
 
     /** Whether some window may be waiting for this shard's report. */
     boolean isAheadOf(ShardReportReply root) {
-        return root.lanes().stream()
-                .filter(this::isNeeded)
-                .anyMatch(known -> progress.cursors(known.lane()).lowestS(shard) > known.shardS());
+        return lanesFor(root).anyMatch(known -> progress.cursors(known.lane()).lowestS(shard) > known.shardS());
     }
 
     ShardReport report(ShardReportReply root, LedgerVitals vitals) {
@@ -27,9 +28,16 @@ record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows,
                 .filter(each -> root.awaited().contains(new ShardReportReply.Awaited(each.window(), each.version())))
                 .limit(MAX_COMPARISONS)
                 .toList();
-        List<LaneReport> lanes =
-                root.lanes().stream().filter(this::isNeeded).map(this::report).toList();
+        List<LaneReport> lanes = lanesFor(root).map(this::report).toList();
         return new ShardReport(shard, progress.timeS(), lanes, awaited, vitals, guarding.report(root.newestFinding()));
+    }
+
+    /** None while the root lacks a hold. That may have ended a replacement here, which the root would take for done. */
+    private Stream<LaneStanding> lanesFor(ShardReportReply root) {
+        List<Epoch> epochs = progress.routing().epochs();
+        boolean lacksHold = epochs.subList((int) Math.min(root.epoch(), epochs.size()), epochs.size()).stream()
+                .anyMatch(epoch -> epoch.order() != null && epoch.order().kind() == LedgerOrder.Kind.HOLD);
+        return lacksHold ? Stream.empty() : root.lanes().stream().filter(this::isNeeded);
     }
 
     /** The root itself carries the cursors of a lane that has nothing left to commit. */

@@ -6,6 +6,7 @@ import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,9 @@ record HoldReport(Recomputes known, LedgerSummary ledger, List<Status.Stuck> stu
     }
 
     private String recomputing(String version, Epoch epoch) {
+        if (Objects.requireNonNull(epoch.order()).kind() == LedgerOrder.Kind.RELEASE) {
+            return "its recompute is abandoned, and its windows seal once it has caught up in every log";
+        }
         long lagS = lagS(new Lane(version, Lane.Role.REPLAY, epoch.number()));
         return "its unsealed windows are being computed again with build "
                 + Objects.requireNonNull(epoch.order()).build()

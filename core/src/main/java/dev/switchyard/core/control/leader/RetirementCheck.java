@@ -25,7 +25,7 @@ final class RetirementCheck {
     static @Nullable String duty(Timeline timeline, String version, Settings settings, @Nullable LedgerSummary ledger) {
         Recomputes known = new Recomputes(timeline, settings);
         boolean recomputing = ledger == null
-                ? known.hold(version) != null
+                ? known.lastOrder(version) != null
                 : known.isUnderWay(version, ledger.epoch(), ledger.sealing());
         if (recomputing) {
             return version + "'s windows are being computed again; try again once that is done";

@@ -89,6 +89,29 @@ class RecomputeRulesTest {
     }
 
     @Test
+    void aRecomputeFromTheGuardsRowsAlsoReplaysWindowsThatOpenAfterTheGuard() {
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
+        rig.done(PLAN);
+        rig.runUntil(() -> rig.ramp().percent() == 50);
+        long beforeS = rig.state.timeS();
+
+        rig.send(new Command.Patch("v2", null, Map.of(), "v1", true));
+
+        assertThat(known().hold("v2").replayAfterS()).isEqualTo(beforeS);
+    }
+
+    @Test
+    void aVersionWhoseRowsMayStillBeReplacedDoesNotRetireWhileTheLedgerIsSilent() {
+        rig.replacementsEnd = false;
+        rig.done(Command.RampSet.of("v2", 50, Command.By.BUCKETS));
+        rig.done(new Command.Rollback(true));
+        rig.ledgerUp = false;
+        rig.run(5);
+
+        assertThat(rig.refused(new Command.Retire("v2"))).contains("computed again");
+    }
+
+    @Test
     void aWaiverInShadowHoldsForTheWholePlan() {
         rig.done(PLAN);
         rig.done(new Command.Waive("v2"));
