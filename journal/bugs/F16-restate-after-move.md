@@ -8,6 +8,8 @@ Found by the tester of the operator's tools, a model.
 
 **Fix.** If the backup has any adjustment, every window that had opened when it was taken counts as restored, which `restate` and `audit` refuse.
 
+**A first try** went by the backup's time alone. A tester, a model, showed that after a jump of the old clocks this barred the new cluster's own windows until then. The founding now bounds it.
+
 **Cost.** The few windows that are open during such a move cannot be audited or restated.
 
 **Test.** `RestoreTest.anOpenWindowThatTheOldClusterMayHaveAdjustedIsNotThisClustersOwn`.

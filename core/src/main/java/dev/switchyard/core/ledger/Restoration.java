@@ -96,7 +96,7 @@ final class Restoration {
         Start start = parser.start();
         return start != null
                 && start.adjustedThrough() > 0
-                && window.startS() <= start.history().newest().timeS();
+                && window.startS() <= Math.min(start.history().newest().timeS(), progress.firstTickS());
     }
 
     /** The old cluster's feed went on after the backup, and a reader that followed it must miss nothing of this one. */

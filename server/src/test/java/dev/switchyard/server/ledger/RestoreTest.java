@@ -313,6 +313,21 @@ class RestoreTest {
         assertThat(fresh.read(new Window(3600, open.endS())).origin()).isEqualTo(Origin.OWN);
     }
 
+    @Test
+    void afterAJumpAdjustmentsDoNotDisownTheNewClustersWindows() throws IOException {
+        Ledger old = withSealedHour();
+        old.runUntil(HOUR_S + 30 * DAY_S);
+        AdjustmentBlock one = AdjustmentBlock.backfilled(HOUR, "v1", rows()).get(0);
+        backfill =
+                new AdjustmentBlock(1, one.size(), HOUR_S, HOUR, one.bucket(), false, "v1", one.rows(), one.members());
+        Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+        clocksJumped = true;
+        assertThat(fresh.restore(old.backup(), false).done()).isTrue();
+        fresh.runUntil(HOUR_S + DAY_S);
+
+        assertThat(fresh.read(new Window(3600, HOUR_S + 10_800)).origin()).isEqualTo(Origin.OWN);
+    }
+
     private static Bytes rows() {
         Encoder rows = new Encoder();
         for (int i = 0; i < 20; i++) {
