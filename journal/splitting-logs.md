@@ -26,11 +26,11 @@ These were weighed by reasoning, and only the last was built.
 that replays that entry may already have merged identity files that reach past it, and the new log would then skip its own
 first entries as known. Beginning at the number of logs times 2^40, any later state of the parent will do. So a replica is
 founded whenever its node gets to it, also after a restart or from a copied snapshot, and no record of a pending split is
-kept beside the log. The parent forgets nothing for 120 served seconds, for such latecomers.
+kept beside the log. For such latecomers the parent forgets nothing until control has ended the split, and for at least 120 served seconds.
 
 **Founding must not be a way round the gate.** A node with an old disk would found the log a second time, and vote again.
 Founding always behind the gate is safe, but then one dead node stops the new log. Control therefore notes which process ran
-on each node before the split. That process knows that its node has promised nothing, and only it founds without the gate.
+on each node before the split. It, or a later one in the same boot, can tell that its node has promised nothing, and only then founds without the gate.
 
 **Order.** Replicas first spread over the new nodes, and only then do the logs split. A new replica needs as much memory as
 its parent until `lateness` has passed, and the old nodes have just given up half of theirs. The first version split as soon

@@ -20,9 +20,10 @@ public interface ReplicaHost extends AutoCloseable {
      * The first snapshot of a group that does not begin empty. All its founders must give equivalent ones, at one index.
      *
      * @param checksItself the files that carry checksums of their own, and so are not read now
-     * @param newcomer whether this node is sure never to have had a replica of the group; if not, it waits at the gate
+     * @param sameBoot whether the host's memory is older than the group, and so shows any promise that this node has made it;
+     *     if not, the replica waits at the gate
      */
-    record Seed(long index, Replica.SnapshotWriter writer, Predicate<String> checksItself, boolean newcomer) {}
+    record Seed(long index, Replica.SnapshotWriter writer, Predicate<String> checksItself, boolean sameBoot) {}
 
     /** Creates a founding replica from a snapshot, unless this node has one. It blocks. */
     void found(GroupId group, List<String> nodes, Seed seed);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class PartitionState {
     private static final int WHOLE_CHECKPOINTS = 3;
 
     private static final int LEAST_REHEARSED_BYTES = 4096;
-    /** For how long after a split nothing is forgotten, so that a new log that is founded late still inherits it all. */
+    /** For how long after a split, at least, nothing is forgotten, so that a new log that is founded late still inherits it all. */
     private static final long INHERITANCE_S = 120;
 
     private static final LogReader.Listener IGNORE = new LogReader.Listener() {};
@@ -37,6 +38,7 @@ public final class PartitionState {
     private final IdentityKey key;
     private final IdentityStore identities;
     private final ParkingRoom room;
+    private final IntPredicate awaitsHeir;
     private final LogReader reader;
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private final Fingerprints scratch = new Fingerprints();
@@ -57,7 +59,7 @@ public final class PartitionState {
         this(settings, key, identities, from, List.of(), ParkingRoom.UNLIMITED);
     }
 
-    /** Goes on from the newest of the bookmarks, given oldest first, whose identities the store has; else from the snapshot. */
+    /** Of a log whose heirs are all founded in good time. */
     public PartitionState(
             Settings settings,
             IdentityKey key,
@@ -65,6 +67,23 @@ public final class PartitionState {
             Checkpoint snapshot,
             List<Bookmark> bookmarks,
             ParkingRoom room) {
+        this(settings, key, identities, snapshot, bookmarks, room, logs -> false);
+    }
+
+    /**
+     * Goes on from the newest of the bookmarks, given oldest first, whose identities the store has; else from the snapshot.
+     *
+     * @param awaitsHeir whether a replica may yet be founded from this log, for the split that made so many logs
+     */
+    public PartitionState(
+            Settings settings,
+            IdentityKey key,
+            IdentityStore identities,
+            Checkpoint snapshot,
+            List<Bookmark> bookmarks,
+            ParkingRoom room,
+            IntPredicate awaitsHeir) {
+        this.awaitsHeir = awaitsHeir;
         this.room = room;
         this.settings = settings;
         this.key = key;
@@ -165,8 +184,9 @@ public final class PartitionState {
     }
 
     private void forget() {
-        boolean bequeathing = reader.routing().logs(settings) > settings.logs()
-                && reader.served() - reader.servedAtSplit() < INHERITANCE_S;
+        int logs = reader.routing().logs(settings);
+        boolean bequeathing = logs > settings.logs()
+                && (reader.served() - reader.servedAtSplit() < INHERITANCE_S || awaitsHeir.test(logs));
         identities.forget(bequeathing ? reader.servedAtSplit() : reader.served(), reader.timeS());
     }
 

@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Every event here is new. */
 public final class NoIdentities implements IdentityStore {
+    long forgottenServed;
+
     @Override
     public boolean covers(long index) {
         return true;
@@ -33,7 +35,9 @@ public final class NoIdentities implements IdentityStore {
     public void closeGeneration(long index, long keepThrough, long logTimeS) {}
 
     @Override
-    public void forget(long served, long logTimeS) {}
+    public void forget(long served, long logTimeS) {
+        forgottenServed = served;
+    }
 
     @Override
     public void olderReleaseStoppedBy(long logTimeS) {}

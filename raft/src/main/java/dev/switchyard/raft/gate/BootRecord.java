@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Decoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
@@ -19,9 +20,11 @@ public final class BootRecord {
     private static final int HEAD_BYTES = 2 * Integer.BYTES;
 
     private final ByteBuffer page;
+    private final boolean isNew;
 
     /** Without a file that it can use, it lasts only as long as this object. */
     public BootRecord(@Nullable Path file) {
+        isNew = file == null || Files.notExists(file);
         ByteBuffer mapped = null;
         try {
             mapped = file == null ? null : map(file);
@@ -51,6 +54,11 @@ public final class BootRecord {
         byte[] content = new byte[length];
         page.get(HEAD_BYTES, content);
         return page.getInt(Integer.BYTES) == checksum(Bytes.of(content)) ? new Decoder(Bytes.of(content)) : null;
+    }
+
+    /** Whether no earlier run can have used it, even one that kept no record. */
+    boolean isNew() {
+        return isNew;
     }
 
     public void write(Bytes content) {

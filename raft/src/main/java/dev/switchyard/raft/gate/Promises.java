@@ -78,6 +78,20 @@ public final class Promises {
         return whole;
     }
 
+    /** For a group that is younger than the record's memory. False if the replica may have promised it anything. */
+    public synchronized boolean beginAsNewcomer() {
+        if (record.isNew()) {
+            stage = Stage.RECORDING;
+            save();
+        }
+        return stage != Stage.SUSPECT && term == 0 && last.equals(Position.START);
+    }
+
+    /** Whether it has a record, and so knows each incarnation that it has been told. */
+    public synchronized boolean remembers() {
+        return stage != Stage.SUSPECT;
+    }
+
     /** For a disk that may lack something. */
     public synchronized void forget() {
         stage = Stage.SUSPECT;
@@ -97,7 +111,7 @@ public final class Promises {
                 .filter(report -> report.replica() != null && own.members().contains(report.replica()))
                 .toList();
         long latest = reports.stream().mapToLong(this::knownTo).max().orElse(0);
-        boolean proven = stage == Stage.CLAIMING && members.stream().anyMatch(this::counts);
+        boolean proven = stage == Stage.CLAIMING && members.stream().anyMatch(this::vouches);
         boolean unproven = stage == Stage.CLAIMING
                 && !proven
                 && members.size() >= own.members().size() - 1;
@@ -118,9 +132,18 @@ public final class Promises {
 
     /** Whether that peer is not itself replaced, and refuses all the earlier processes of this replica. */
     private boolean counts(Report peer) {
+        return isLatest(peer) && knownTo(peer) == incarnation;
+    }
+
+    /** In a new group, a peer may not have heard of this replica yet. It would have, had that passed the gate elsewhere. */
+    private boolean vouches(Report peer) {
+        return counts(peer) || (isLatest(peer) && peer.remembers() && knownTo(peer) == 0);
+    }
+
+    private boolean isLatest(Report peer) {
         ReplicaId id = peer.replica();
         Long its = peer.incarnation();
-        return id != null && (its == null || peers.admits(id, its)) && knownTo(peer) == incarnation;
+        return id != null && (its == null || peers.admits(id, its));
     }
 
     /** Also what it knows of the others, which this replica may have missed, or lost with a disk. */

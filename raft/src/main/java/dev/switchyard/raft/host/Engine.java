@@ -255,6 +255,7 @@ final class Engine implements AutoCloseable {
     }
 
     Report report() {
+        boolean remembers = replica.promises().remembers();
         // Before the log and the term, which must hold all that the processes before these incarnations were promised.
         Map<String, Long> incarnations = replica.promises().peers().all();
         Position committedBefore = replica.commitMark().committed();
@@ -277,7 +278,8 @@ final class Engine implements AutoCloseable {
                         && replica.gate().isOpen(),
                 replica.promises().incarnation(),
                 incarnations,
-                committedBefore);
+                committedBefore,
+                remembers);
     }
 
     /** Null unless the log has that entry, or the snapshot ends with it. It reads no file. */

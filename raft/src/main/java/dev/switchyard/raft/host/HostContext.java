@@ -1,8 +1,14 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.ReplicaHost;
+import dev.switchyard.raft.gate.BootRecord;
+import dev.switchyard.raft.gate.Promises;
 import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.ReplicaId;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,6 +34,12 @@ record HostContext(
         Runnable leaderChanged) {
     String node() {
         return config.node();
+    }
+
+    Promises promisesOf(GroupId group, ReplicaId id) {
+        Path memory = config.memory();
+        BootRecord record = new BootRecord(memory == null ? null : memory.resolve(group.toString()));
+        return new Promises(id, record, System::currentTimeMillis, new SecureRandom());
     }
 
     void fail(String what, Throwable cause) {

@@ -229,14 +229,17 @@ public final class RatisHost implements ReplicaHost {
             return;
         }
         ReplicaFolder folder = folderOf(group);
+        // Noted before the replica exists, so that a kill at any moment leaves the proof.
+        boolean newcomer =
+                seed.sameBoot() && context.promisesOf(group, identity.id()).beginAsNewcomer();
         RatisReplica replica = create(
                 group,
                 identity,
                 () -> new Snapshots(folder.snapshots(), folder.setAside(), file -> {}).plant(seed, identity.members()));
-        if (seed.newcomer()) {
+        if (newcomer) {
             replica.gate().openForNewcomer();
         }
-        LOG.info("Founded {} from a snapshot{}", group, seed.newcomer() ? "" : ", behind the gate");
+        LOG.info("Founded {} from a snapshot{}", group, newcomer ? "" : ", behind the gate");
         openLater(replica);
     }
 

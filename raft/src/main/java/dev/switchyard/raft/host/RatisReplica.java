@@ -5,7 +5,6 @@ import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Disk.Step;
 import dev.switchyard.raft.Replica;
-import dev.switchyard.raft.gate.BootRecord;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.gate.Promises;
 import dev.switchyard.raft.message.ReplicaId;
@@ -16,8 +15,6 @@ import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -80,13 +77,7 @@ final class RatisReplica {
         restorer = new Restorer(folder, snapshots, driver);
         scrub = new SnapshotScrub(snapshots, System::nanoTime);
         gate = new Gate(identity.id(), identity.members());
-        Path memory = host.config().memory();
-        promises = new Promises(
-                identity.id(),
-                new BootRecord(
-                        memory == null ? null : memory.resolve(folder.group().toString())),
-                System::currentTimeMillis,
-                new SecureRandom());
+        promises = host.promisesOf(folder.group(), identity.id());
         fence = new Fence(this, folder, promises);
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param busy whether its node is loading any replica
  * @param leaderLost whether it has given its leader up. These four only choose between leaders that are safe.
  * @param incarnation its own, and in {@code incarnations} those that it knows of its peers; see {@code Promises}
+ * @param remembers whether {@code incarnations} lacks none that it was told
  * @param committed an entry that it has known to be committed, even if it has lost it since; null in a tombstone
  */
 public record Report(
@@ -30,9 +31,10 @@ public record Report(
         boolean leaderLost,
         @Nullable Long incarnation,
         Map<String, Long> incarnations,
-        @Nullable Position committed) {
+        @Nullable Position committed,
+        boolean remembers) {
     public Report(@Nullable ReplicaId replica, long term, Position last, List<ReplicaId> members, long settledIndex) {
-        this(replica, term, last, members, settledIndex, 0, false, false, false, null, Map.of(), null);
+        this(replica, term, last, members, settledIndex, 0, false, false, false, null, Map.of(), null, false);
     }
 
     public static Optional<Report> newest(List<Report> reports) {

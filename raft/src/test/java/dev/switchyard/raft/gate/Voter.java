@@ -173,7 +173,8 @@ final class Voter {
                 false,
                 promises.incarnation(),
                 promises.peers().all(),
-                null);
+                null,
+                promises.remembers());
     }
 
     private void meet(long term) {

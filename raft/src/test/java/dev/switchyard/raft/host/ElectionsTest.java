@@ -56,7 +56,8 @@ class ElectionsTest {
                     true,
                     null,
                     Map.of(),
-                    null);
+                    null,
+                    false);
         }
     }
 
@@ -139,7 +140,8 @@ class ElectionsTest {
                 leaderLost,
                 null,
                 Map.of(),
-                null);
+                null,
+                false);
     }
 
     @Test

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps every entry's text, and the calls that it got. */
 final class ListMachine implements ReplicatedMachine {
-    private static final String FILE = "entries";
+    static final String FILE = "entries";
     private static final int BULK_BYTES = 2_500_000;
 
     final Replica replica;

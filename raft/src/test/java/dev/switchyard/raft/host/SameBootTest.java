@@ -4,6 +4,7 @@ import static dev.switchyard.raft.host.Hosts.ABC;
 import static dev.switchyard.raft.host.Hosts.await;
 
 import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.ReplicaHost;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts on machines whose memory outlives the process. */
 class SameBootTest {
@@ -41,6 +43,43 @@ class SameBootTest {
                 hosts.assertAllHeldBy(left);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFounderThatRestartsBeforeAnyPeerHasHeardOfItNeedsOnlyOne(boolean alsoTheOther) throws IOException {
+        try (Hosts hosts = new Hosts(root).withMemory()) {
+            hosts.start("a").found(hosts.group, ABC, seed());
+            hosts.stop("a");
+            hosts.start("b").found(hosts.group, ABC, seed());
+            if (alsoTheOther) {
+                hosts.stop("b");
+                hosts.start("b");
+            }
+            hosts.start("a");
+            hosts.append(2, 100);
+            hosts.assertAllHeldBy(List.of("a", "b"));
+        }
+    }
+
+    @Test
+    void aFounderThatHasLostItsDiskFoundsAgainBehindTheGate() throws IOException {
+        try (Hosts hosts = new Hosts(root).withMemory()) {
+            hosts.start("a").found(hosts.group, ABC, seed());
+            hosts.start("b").found(hosts.group, ABC, seed());
+            hosts.append(2, 100);
+            hosts.stop("a", "b");
+            hosts.wipe("a");
+            hosts.start("a").found(hosts.group, ABC, seed());
+            hosts.start("c").found(hosts.group, ABC, seed());
+            hosts.assertNoLeaderIsElected();
+            hosts.start("b");
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    private static ReplicaHost.Seed seed() {
+        return new ReplicaHost.Seed(100, into -> Files.createFile(into.resolve(ListMachine.FILE)), name -> false, true);
     }
 
     @ParameterizedTest

@@ -42,6 +42,9 @@ public interface ClusterLink {
     /** Where each group's replicas should be, by node name. */
     Map<GroupId, List<String>> placement();
 
+    /** Whether the split that makes so many logs is over, so that no replica will be founded from its parent any more. */
+    boolean hasFounded(int logs);
+
     /** Whether a node with a replica of the group has no memory for more identities. */
     boolean isOnFullNode(GroupId group);
 

@@ -126,7 +126,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private void foundNewLogs(NewLogs seeds, AtomicBoolean looking) {
         boolean done = true;
         try {
-            done = steward.foundNewLogs(seeds);
+            // An old copy may show a split that is over, and whose parents have gone on to forget.
+            done = isInTouch() && steward.foundNewLogs(seeds);
         } finally {
             looking.set(!done);
         }
@@ -207,6 +208,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public Map<GroupId, List<String>> placement() {
         return Collections.unmodifiableMap(copy.get().roster().placement());
+    }
+
+    @Override
+    public boolean hasFounded(int logs) {
+        return copy.get().roster().hasFounded(logs);
     }
 
     @Override

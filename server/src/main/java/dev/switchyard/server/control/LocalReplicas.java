@@ -12,6 +12,7 @@ import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.server.NodeConfig;
+import dev.switchyard.server.runtime.BootFolder;
 import dev.switchyard.storage.identity.DiskIdentityStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,9 @@ final class LocalReplicas {
     private final Supplier<List<WorkerReport>> workers;
     private final Supplier<Vitals> vitals;
     private final Set<GroupId> busy = ConcurrentHashMap.newKeySet();
-    private final long process = ThreadLocalRandom.current().nextLong();
+    /** Its high half is the same for all the node's processes in one boot. */
+    private final long process;
+
     private volatile @Nullable ReplicaHost host;
 
     LocalReplicas(
@@ -51,6 +54,9 @@ final class LocalReplicas {
         this.copy = copy;
         this.clock = clock;
         this.workers = workers;
+        long boot = BootFolder.tokenOf(
+                BootFolder.open(config.charter().clusterId(), config.self().name(), config.data()));
+        process = boot << Integer.SIZE | ThreadLocalRandom.current().nextLong(1L << Integer.SIZE);
     }
 
     void bind(ReplicaHost replicaHost) {
@@ -124,7 +130,8 @@ final class LocalReplicas {
                         != births.count().logs()) {
             return true;
         }
-        boolean newcomer = Objects.equals(births.processes().get(self), process);
+        Long atSplit = births.processes().get(self);
+        boolean sameBoot = atSplit != null && atSplit >> Integer.SIZE == process >> Integer.SIZE;
         List<GroupId> own =
                 view.roster().groupsOn(self).stream().filter(births::includes).toList();
         for (GroupId group : own) {
@@ -141,7 +148,7 @@ final class LocalReplicas {
                                                 births.count().firstIndex(),
                                                 snapshot,
                                                 DiskIdentityStore::checksOnRead,
-                                                newcomer)));
+                                                sameBoot)));
             }
         }
         return replicas().keySet().containsAll(own);

@@ -115,7 +115,10 @@ final class PartitionMachine implements ReplicatedMachine {
         DiskIdentityStore store = DiskIdentityStore.open(folder, snapshot, index, host);
         counts = IdentityCounts.of(store);
         loop.await(() -> open = new Open(
-                new PartitionState(node.settings(), node.key(), store, from, List.of(), node.parking()), store, from));
+                new PartitionState(
+                        node.settings(), node.key(), store, from, List.of(), node.parking(), this::awaitsHeir),
+                store,
+                from));
     }
 
     @Override
@@ -126,7 +129,13 @@ final class PartitionMachine implements ReplicatedMachine {
         loop.await(() -> {
             Open restored = Objects.requireNonNull(open);
             PartitionState state = new PartitionState(
-                    node.settings(), node.key(), restored.identities, restored.snapshot, bookmarks, node.parking());
+                    node.settings(),
+                    node.key(),
+                    restored.identities,
+                    restored.snapshot,
+                    bookmarks,
+                    node.parking(),
+                    this::awaitsHeir);
             open = new Open(state, restored.identities, restored.snapshot);
             index.set(state.index() > restored.snapshot.index() ? state.index() : -1);
         });
@@ -356,6 +365,10 @@ final class PartitionMachine implements ReplicatedMachine {
                 Recomputation.start(source(open), worker, replay, rows);
             }
         });
+    }
+
+    private boolean awaitsHeir(int logs) {
+        return partition < logs / 2 && !node.link().hasFounded(logs);
     }
 
     /** See {@link NewLogs#seed}. */

@@ -7,7 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,24 @@ public final class BootFolder {
         } catch (IOException e) {
             LOG.warn("After a restart, this node will wait for all its peers: {}", e.toString());
             return null;
+        }
+    }
+
+    /** A number that is the same for all processes that find this folder, and is lost with it. */
+    public static int tokenOf(@Nullable Path folder) {
+        int drawn = new SecureRandom().nextInt();
+        if (folder == null) {
+            return drawn;
+        }
+        try {
+            Path file = folder.resolve("token");
+            if (Files.notExists(file)) {
+                Files.writeString(file, Integer.toString(drawn), StandardOpenOption.CREATE_NEW);
+            }
+            return Integer.parseInt(Files.readString(file));
+        } catch (IOException | NumberFormatException e) {
+            LOG.warn("After a restart during a split, this node will wait for all its peers: {}", e.toString());
+            return drawn;
         }
     }
 

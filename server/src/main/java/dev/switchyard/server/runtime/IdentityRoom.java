@@ -24,6 +24,9 @@ public final class IdentityRoom {
 
     private static final Logger LOG = LoggerFactory.getLogger(IdentityRoom.class);
     private static final long BYTES_EACH = 4;
+    /** A new log inherits all its parent's identities, and then neither forgets any for a while. */
+    private static final double GROWTH_IN_A_SPLIT = 2.25;
+
     private static final long WARN_EVERY_MS = TimeUnit.MINUTES.toMillis(1);
     /** What is forgotten never comes back, so a shorter lack of disk costs at worst a delay of events. */
     private static final long LASTING_MS = TimeUnit.MINUTES.toMillis(5);
@@ -100,7 +103,11 @@ public final class IdentityRoom {
     /** It goes by their number, since a table keeps its size for a while after they have expired. */
     public void look(long needed, int replicas) {
         long arriving = Heartbeat.MOVES_INTO_A_NODE * needed / Math.max(1, replicas);
-        state = needed > limit ? Memory.FULL : needed + arriving > limit ? Memory.TIGHT : Memory.SPARE;
+        if (needed + arriving > limit) {
+            state = needed > limit ? Memory.FULL : Memory.TIGHT;
+        } else {
+            state = needed * GROWTH_IN_A_SPLIT > limit ? Memory.ENOUGH : Memory.SPARE;
+        }
         if (state == Memory.FULL && nowMs.getAsLong() >= warnAtMs) {
             warnAtMs = nowMs.getAsLong() + WARN_EVERY_MS;
             LOG.warn(

@@ -33,9 +33,11 @@ class IdentityRoomTest {
     @ParameterizedTest
     @CsvSource({
         "0, 0, SPARE",
-        "750, 6, SPARE",
+        "440, 6, SPARE",
+        "510, 100, ENOUGH",
+        "750, 6, ENOUGH",
         "760, 6, TIGHT",
-        "950, 100, SPARE",
+        "950, 100, ENOUGH",
         "1000, 100, TIGHT",
         "1001, 100, FULL"
     })

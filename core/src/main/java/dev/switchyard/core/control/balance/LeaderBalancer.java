@@ -220,7 +220,7 @@ public final class LeaderBalancer {
         return taken.getOrDefault(node, 0) < Math.max(1, Math.min(step, leaders.kept(node)))
                 && given(node) == 0
                 && history.isSettled(node, nowMs)
-                && census.allCurrent(node, nowMs)
+                && census.allCurrent(roster, node, nowMs)
                 && !census.isLoading(node, nowMs)
                 && census.workersLoaded(node, nowMs)
                 && !census.warmingUp(node, nowMs);

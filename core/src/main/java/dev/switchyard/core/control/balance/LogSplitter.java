@@ -43,7 +43,7 @@ public record LogSplitter(Charter charter, ControlState state, NodeReports censu
         return groups.isEmpty()
                 || (census.upForMs(node, nowMs) >= STEADY_MS
                         && !census.diskLow(node, nowMs)
-                        && !census.shortOfMemory(node, nowMs)
+                        && census.hasMemoryForASplit(node, nowMs)
                         && groups.stream().allMatch(group -> census.current(group, node, nowMs)));
     }
 

@@ -103,6 +103,7 @@ public final class ReplicaBalancer {
     public Optional<Change.Moves> plan() {
         List<GroupId> led = roster.placement().keySet().stream()
                 .filter(leaders::containsKey)
+                .filter(group -> roster.births() == null || !group.isPartition())
                 .toList();
         led.forEach(this::settle);
         List<GroupId> still = led.stream()
@@ -241,7 +242,7 @@ public final class ReplicaBalancer {
     private boolean isQuiet() {
         long troubled = takers.stream()
                 .map(Member::name)
-                .filter(node -> census.upForMs(node, nowMs) < QUIET_MS || !census.allCurrent(node, nowMs))
+                .filter(node -> census.upForMs(node, nowMs) < QUIET_MS || !census.allCurrent(roster, node, nowMs))
                 .count();
         return usualCpu < LeaderBalancer.BUSY_CPU + LeaderBalancer.NOISE_CPU
                 && troubled <= takers.size() / NODES_FOR_EACH_UNBURDENING;

@@ -45,6 +45,8 @@ public record Heartbeat(
 
     public enum Memory {
         SPARE,
+        /** It could take replicas, but not a split, which doubles its identities. */
+        ENOUGH,
         /** It could not hold the replicas that would be moved to it. */
         TIGHT,
         FULL

@@ -90,9 +90,12 @@ public final class NodeReports {
                 .toList();
     }
 
-    public boolean allCurrent(String node, long nowMs) {
+    /** A move that was given up can leave a replica that is in no group, and is never current. That one does not count. */
+    public boolean allCurrent(Roster roster, String node, long nowMs) {
         Heard last = up(node, nowMs);
-        return last != null && last.beat().replicas().stream().allMatch(ReplicaStatus::current);
+        return last != null
+                && last.beat().replicas().stream()
+                        .allMatch(replica -> replica.current() || !roster.places(replica.group(), node));
     }
 
     public boolean isLoading(String node, long nowMs) {
@@ -129,6 +132,11 @@ public final class NodeReports {
         Heard last = up(node, nowMs);
         Heartbeat.Memory memory = last == null ? null : last.beat().memory();
         return memory == Heartbeat.Memory.TIGHT || memory == Heartbeat.Memory.FULL;
+    }
+
+    public boolean hasMemoryForASplit(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null && last.beat().memory() == Heartbeat.Memory.SPARE;
     }
 
     public long upForMs(String node, long nowMs) {

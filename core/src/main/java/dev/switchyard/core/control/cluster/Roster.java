@@ -69,6 +69,11 @@ public record Roster(
         return moves.getOrDefault(group, nodesOf(group));
     }
 
+    /** Whether a group is on that node, or on its way there. */
+    public boolean places(GroupId group, String node) {
+        return nodesOf(group).contains(node) || goalOf(group).contains(node);
+    }
+
     /** The node that a group is being moved to, if any. */
     public Optional<String> newcomer(GroupId group) {
         return goalOf(group).stream()
@@ -114,6 +119,12 @@ public record Roster(
             placed.put(GroupId.partition(log), nodesOf(GroupId.partition(split.parentOf(log))));
         }
         return new Roster(revision + 1, seats, placed, moves, replaceAfterS, begun);
+    }
+
+    /** Whether the split that makes so many logs is known to be over. */
+    public boolean hasFounded(int logs) {
+        return placement.containsKey(GroupId.partition(logs - 1))
+                && (births == null || births.count().logs() > logs);
     }
 
     public Roster withoutBirths() {

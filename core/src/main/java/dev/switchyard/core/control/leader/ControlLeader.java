@@ -308,15 +308,18 @@ public final class ControlLeader {
         }
     }
 
-    /** A new log is founded from its parent's replicas, so nothing moves during a split. */
+    /** A new log is founded from its parent's replicas, so no log moves during a split. The other groups do. */
     private Optional<? extends Change> place() {
         LogSplitter splitter = new LogSplitter(charter, state, census, nowMs);
         Births births = state.roster.births();
-        if (births != null) {
-            return splitter.born(births);
+        Optional<Change> born = births == null ? Optional.empty() : splitter.born(births);
+        if (born.isPresent()) {
+            return born;
         }
         Optional<Change.Moves> moves = new ReplicaBalancer(state.roster, census, history, nowMs).plan();
-        return moves.isEmpty() && state.roster.moves().isEmpty() && state.timeS() > 0 ? splitter.split() : moves;
+        return births == null && moves.isEmpty() && state.roster.moves().isEmpty() && state.timeS() > 0
+                ? splitter.split()
+                : moves;
     }
 
     private void orderMoves() {

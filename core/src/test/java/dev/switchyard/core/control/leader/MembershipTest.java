@@ -166,6 +166,22 @@ class MembershipTest {
     }
 
     @Test
+    void aReplicaThatAMoveLeftBehindDoesNotKeepLeadersFromItsNode() {
+        Rig rig = new Rig(Rig.members(4, 0), 12);
+        rig.run(30);
+        rig.down.add("n3");
+        rig.run(5);
+        assertThat(rig.ledBy("n3")).isEmpty();
+        GroupId elsewhere = rig.replicas.keySet().stream()
+                .filter(group -> !rig.heldBy("n3").contains(group))
+                .findFirst()
+                .orElseThrow();
+        rig.strays.put("n3", elsewhere);
+        rig.down.clear();
+        rig.runUntil(() -> !rig.ledBy("n3").isEmpty());
+    }
+
+    @Test
     void aNodeIsHandedNoLeaderUntilAllItsReplicasHaveCaughtUp() {
         Rig rig = new Rig();
         rig.done(new Command.Drain("n0"));

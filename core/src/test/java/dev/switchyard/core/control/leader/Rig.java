@@ -76,6 +76,9 @@ final class Rig {
     final Set<String> warmingUp = new HashSet<>();
     final Map<String, List<String>> awaitsRefusalsOf = new HashMap<>();
     final Set<String> behindInLedger = new HashSet<>();
+    /** By node, a group that invited it and gave the move up. */
+    final Map<String, GroupId> strays = new HashMap<>();
+
     final Set<String> down = new HashSet<>();
     final Map<String, Long> skewMs = new HashMap<>();
     /** A machine that restarts loses its own. */
@@ -267,6 +270,8 @@ final class Rig {
                                 && !replicas.get(group).contains(node))
                         .ifPresent(invited -> statuses.computeIfAbsent(invited, none -> new ArrayList<>())
                                 .add(new ReplicaStatus(group, false, null, 0, 0, List.of(), List.of(), false, false))));
+        strays.forEach((node, group) -> statuses.computeIfAbsent(node, none -> new ArrayList<>())
+                .add(new ReplicaStatus(group, false, null, 0, 0, List.of(), List.of(), false, false)));
         nodes.forEach((name, member) -> {
             if (!down.contains(name)) {
                 long wallMs = START_S * 1000 + nowMs + skewMs.getOrDefault(name, 0L);
