@@ -40,11 +40,11 @@ final class SealingTimes {
     private void add(Delay delay) {
         delays.add(delay);
         if (delays.size() > MAX_DELAYS) {
-            // Joining two keeps the first one's windows until the second's expire, so take the closest for their age.
+            // Joining two keeps all their windows until the newest expire, so take the shortest span for its age.
             int first = IntStream.range(0, delays.size() - 1)
                     .boxed()
-                    .min(Comparator.comparingDouble(i -> (delays.get(i + 1).sealedAtS - delays.get(i).sealedAtS)
-                            / (delay.sealedAtS - delays.get(i).sealedAtS + 1.0)))
+                    .min(Comparator.comparingDouble(i -> (delays.get(i + 1).sealedAtS - delays.get(i).dueAfterS)
+                            / (delay.sealedAtS - delays.get(i + 1).sealedAtS + 1.0)))
                     .orElseThrow();
             Delay second = delays.remove(first + 1);
             delays.set(first, new Delay(delays.get(first).dueAfterS, second.sealedAtS));

@@ -9,6 +9,18 @@ import org.junit.jupiter.api.Test;
 
 class SealingTimesTest {
     @Test
+    void windowsStillExpireWhenSealingAlwaysComesInEvenSteps() {
+        SealingTimes times = new SealingTimes();
+        long endS = 1_000_000;
+        for (long nowS = 1000; nowS <= endS; nowS += 15) {
+            times.note(nowS, nowS);
+        }
+        for (long keptS : new long[] {60, 3600, 86_400, 900_000}) {
+            assertThat(times.sealedByS(endS - keptS)).isBetween(endS - keptS - 30 - keptS / 10, endS - keptS);
+        }
+    }
+
+    @Test
     void howeverOftenSealingLagsItStaysSmallAndNeverDatesAWindowTooEarly() {
         Random random = new Random(1);
         SealingTimes times = new SealingTimes();
