@@ -98,12 +98,12 @@ class MetersTest {
     @Test
     void anAuditWhoseVersionMakesTooManyRowsIsRefused() throws IOException {
         HttpUser user = new HttpUser(CLUSTER.api());
-        String byUser = "[{\"name\": \"logins\", \"type\": \"login\", \"by\": [\"user\"]}]";
+        String byUser = "[{\"name\": \"logins\", \"type\": \"l\", \"by\": [\"user\"]}]";
         CLUSTER.done("deploy", "wide", "--meters", Files.writeString(folder.resolve("wide.json"), byUser));
         Instant now = Instant.now();
         Window small = Window.containing(2, now.getEpochSecond());
-        user.send(IntStream.range(0, 500)
-                .mapToObj(i -> HttpUser.event("crowd", "login", now, Map.of("user", i + "u".repeat(500))))
+        user.send(IntStream.range(0, 2_100)
+                .mapToObj(i -> HttpUser.event("" + i, "l", now, Map.of("user", "u".repeat(900))))
                 .toList());
         user.awaitSealed(small);
 

@@ -12,7 +12,6 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.control.ClusterLink;
@@ -38,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class Audits {
     private static final long LEAST_ROW_BYTES =
             Long.getLong("switchyard.auditBytes", Runtime.getRuntime().maxMemory() / 32);
-
-    /** How much larger rows may be in a table than in a block. */
-    private static final long TABLE_BYTES_PER_BYTE = 6;
 
     private static final int MOST_LISTED = (int) (Runtime.getRuntime().maxMemory() / 8192);
 
@@ -84,8 +80,9 @@ public final class Audits {
             }
             return ledger.owners(window)
                     .thenCompose(epoch -> ledger.summary()
-                            .thenCompose(
-                                    now -> compare(header, view.totals(), epoch.orElseThrow(), now.logs(), version)));
+                            .thenComposeAsync(
+                                    now -> compare(header, view.totals(), epoch.orElseThrow(), now.logs(), version),
+                                    pool));
         });
     }
 
@@ -95,8 +92,10 @@ public final class Audits {
         List<Replay> orders = new ArrayList<>();
         Window window = header.window();
         // The ledger's rows were measured, but another build may make any number from the same events.
-        Bytes owners = totals.rows().block();
-        long maxBytes = Math.max(LEAST_ROW_BYTES, TABLE_BYTES_PER_BYTE * owners.length());
+        RowTable own = new RowTable();
+        own.addAll(totals.rows().block());
+        // The same rows may have made a table double once more.
+        long maxBytes = Math.max(LEAST_ROW_BYTES, 2 * own.memoryBytes());
         (version == null ? epoch.owners() : Map.of(version, BucketSet.ALL)).forEach((name, buckets) -> {
             Build build = link.builds().get(name);
             if (build == null) {
@@ -129,8 +128,6 @@ public final class Audits {
                                 throw new Problem(
                                         413, "computed again, " + window + " has too many rows for this node's heap");
                             }
-                            RowTable own = new RowTable();
-                            own.addAll(owners);
                             return AuditReport.of(
                                     header,
                                     builds,
