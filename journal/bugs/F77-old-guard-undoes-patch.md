@@ -11,6 +11,10 @@ completed on that.
 name the base's build. Stopping the new plan was rejected: after it has ended, billing would still change in silence. The simulator's checker had
 taken a version's rows to be always its own build's. For these windows it now checks only that they seal with the base's rows.
 
+**Failed try.** At first any later fence counted as a patch. A tester showed that the upgrade's own fence then kept a bad build in place. The trail now decides, and `OlderEntriesTest` shows it.
+
+**Still open.** Such a repair cannot replay, so if the base was patched during the guard, it copies the rows of both builds.
+
 **Cost.** While such a window gets events, it is repaired again and again, and each time the version's sealing waits a few seconds.
 
 **Test.** `GuardingTest.anOldGuardRepairsItsWindowsButTakesBackNoLaterPatchOrRamp`.

@@ -6,8 +6,10 @@
 
 **Cause.** The first failure decided, before the rule for a majority.
 
-**Fix.** A build is refused once half of the nodes fail with it, and taken once all have tried and most have loaded it.
+**Fix.** A build that most nodes load is taken if the version is stuck, or if the others are drained. Otherwise the refusal names them.
 
-**Cost.** The sick node's logs wait for that version until the node is mended or drained. Such a patch answers after 25 s.
+**Failed try.** At first a majority always sufficed. A tester showed that a patch then exited 0 and stopped every window, since the sick node kept its log.
 
-**Test.** `RecomputeRulesTest.oneSickNodeKeepsNoPatchOutButMostDo`.
+**Cost.** After a stuck version's patch, the sick node's logs wait until it is mended or drained. Such a patch answers after 25 s.
+
+**Test.** `RecomputeRulesTest`: `oneSickNodeKeepsNoFixFromAStuckVersionButMostDo` and `aPatchThatWouldStopOneNodesLogsIsRefusedUntilThatNodeIsDrained`.

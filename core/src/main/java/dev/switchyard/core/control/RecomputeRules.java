@@ -92,9 +92,10 @@ final class RecomputeRules {
         JobVersion candidate = VersionRules.deployed(state.config, terms.candidate());
         Recomputes known = recomputes();
         long ended = known.lastEpochOf(terms);
-        boolean rebuilt = state.unfenced().contains(candidate.name())
-                || !known.ordersAfter(ended, LedgerOrder.Kind.FENCE, candidate.name())
-                        .isEmpty();
+        boolean rebuilt = state.trail(Long.MAX_VALUE, Integer.MAX_VALUE).stream()
+                .dropWhile(entry -> entry.epoch() == null || entry.epoch() <= ended)
+                .anyMatch(entry ->
+                        entry.action().equals("patch") && entry.detail().startsWith(candidate.name() + " "));
         boolean adopted = known.ordersAfter(terms.number(), LedgerOrder.Kind.HOLD, candidate.name()).stream()
                 .anyMatch(hold -> terms.base().equals(hold.like())
                         && hold.build().equals(candidate.build().id())

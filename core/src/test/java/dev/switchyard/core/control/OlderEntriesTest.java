@@ -117,6 +117,25 @@ class OlderEntriesTest {
     }
 
     @Test
+    void theUpgradesFenceDoesNotPassForAPatchThatAnOldGuardMustKeep() {
+        String build = order(new Command.Patch("v2", null, Map.of("a", "b"), null), true)
+                .reply()
+                .path("build")
+                .asText();
+        state.apply(new Change.Loaded("v2", build, null));
+        order(PLAN, true);
+        state.apply(new Change.Step(revision(), BucketSet.ALL, "", true));
+        GuardTerms guard = newest().guard();
+        order(new Command.Rollback(), true);
+        state.apply(new Change.Upgrade());
+        state.apply(new Change.Fence("v2", build));
+
+        state.apply(new Change.Repair(revision(), guard, "it differs", Map.of()));
+
+        assertThat(state.config().builds().get("v2").settings()).isEmpty();
+    }
+
+    @Test
     void anEntryThatFailsHalfWayChangesNothing() {
         order(PLAN, true);
         Epoch before = newest();

@@ -75,7 +75,7 @@ final class BuildWatch {
     private Optional<Change.Loaded> judge(String version, String name, String build, long nowMs) {
         List<WorkerReport> reports = reports(name, build, nowMs);
         List<String> errors = reports.stream()
-                .filter(report -> report.loadError() != null || (!report.ready() && report.crashes() >= 2))
+                .filter(BuildWatch::fails)
                 .map(report ->
                         Objects.requireNonNullElse(report.loadError(), "its worker dies or hangs while it loads"))
                 .toList();
@@ -83,21 +83,50 @@ final class BuildWatch {
         if (!errors.isEmpty() && 2 * errors.size() >= nodes) {
             return Optional.of(new Change.Loaded(version, build, errors.get(0)));
         }
-        boolean late = nowMs - sinceMs.computeIfAbsent(build, id -> nowMs) > LOAD_LIMIT_MS;
-        // One sick machine must not keep a fix out of the cluster.
         boolean allHaveTried = census.complete(state.roster, nowMs) && ready(reports) + errors.size() >= nodes;
+        boolean late = nowMs - sinceMs.computeIfAbsent(build, id -> nowMs) > LOAD_LIMIT_MS;
         if ((allHaveTried || late) && 2 * ready(reports) > nodes) {
-            return Optional.of(new Change.Loaded(version, build, null));
+            // One sick machine must not keep a fix out of the cluster, but its logs would stop a version that is well.
+            List<String> sick = isStuck(version, nowMs) ? List.of() : sickNodes(name, build, nowMs);
+            String why = sick.isEmpty()
+                    ? null
+                    : "%s; that is only on %s, so mend or drain it".formatted(errors.get(0), String.join(", ", sick));
+            return Optional.of(new Change.Loaded(version, build, why));
         }
         String error = "most nodes had not loaded it after " + LOAD_LIMIT_MS / 1000 + "s; see their logs";
         return late ? Optional.of(new Change.Loaded(version, build, error)) : Optional.empty();
     }
 
+    private static boolean fails(WorkerReport report) {
+        return report.loadError() != null || (!report.ready() && report.crashes() >= 2);
+    }
+
+    private boolean isStuck(String version, long nowMs) {
+        return atWork(nowMs).stream()
+                .flatMap(node -> node.beat().workers().stream())
+                .anyMatch(report -> report.lane().version().equals(version)
+                        && !report.stuck().isEmpty()
+                        && report.loadError() == null);
+    }
+
+    /** Those that cannot load the build, and may lead logs. */
+    private List<String> sickNodes(String name, String build, long nowMs) {
+        return atWork(nowMs).stream()
+                .filter(node ->
+                        node.beat().workers().stream().anyMatch(report -> isOf(report, name, build) && fails(report)))
+                .map(node -> node.beat().member().name())
+                .filter(node -> !state.roster.draining(node))
+                .toList();
+    }
+
+    private static boolean isOf(WorkerReport report, String name, String build) {
+        return report.lane().equals(Lane.owner(name)) && report.build().equals(build);
+    }
+
     private List<WorkerReport> reports(String name, String build, long nowMs) {
         return atWork(nowMs).stream()
                 .flatMap(node -> node.beat().workers().stream())
-                .filter(report ->
-                        report.lane().equals(Lane.owner(name)) && report.build().equals(build))
+                .filter(report -> isOf(report, name, build))
                 .toList();
     }
 

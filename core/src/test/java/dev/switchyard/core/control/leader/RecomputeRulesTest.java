@@ -11,6 +11,7 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.WorkerReport;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,8 @@ class RecomputeRulesTest {
     private static final Command PLAN = Command.RampStart.of("v2", List.of(50.0, 100.0), 20, false);
 
     private final Rig rig = new Rig().deployed("v2");
+
+    private List<WorkerReport.Stuck> stuck = List.of();
 
     private static Command patch(String scale, boolean recompute) {
         return new Command.Patch("v1", null, Map.of("scale", scale), null, recompute);
@@ -32,7 +35,7 @@ class RecomputeRulesTest {
     private void failTrialsOn(String nodes) {
         rig.worker = (node, ok) -> ok.lane().version().endsWith("trial") && node.matches(nodes)
                 ? new WorkerReport(ok.lane(), ok.build(), false, "it does not load", 0, List.of(), 0)
-                : ok;
+                : new WorkerReport(ok.lane(), ok.build(), true, null, 0, stuck, 0);
     }
 
     @Test
@@ -123,7 +126,16 @@ class RecomputeRulesTest {
     }
 
     @Test
-    void oneSickNodeKeepsNoPatchOutButMostDo() {
+    void aPatchThatWouldStopOneNodesLogsIsRefusedUntilThatNodeIsDrained() {
+        failTrialsOn("n1");
+        assertThat(rig.refused(patch("2", false))).contains("n1", "drain");
+        rig.done(new Command.Drain("n1"));
+        rig.done(patch("2", false));
+    }
+
+    @Test
+    void oneSickNodeKeepsNoFixFromAStuckVersionButMostDo() {
+        stuck = List.of(new WorkerReport.Stuck(3, "t", "m", "s", "e7", Instant.EPOCH, "ArithmeticException"));
         failTrialsOn("n1");
         rig.done(patch("2", false));
         failTrialsOn("n1|n2");
