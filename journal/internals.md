@@ -58,7 +58,7 @@ spacing, and their `id`, `source`, `subject` and `type` have no escapes.
 | Large replies that are not yet read: 7% of the heap, and half of that for one token. One of millions of rows counts for 4 to 10 MiB. | 429 |
 | 3 reads of whole windows, or of over 1 MiB of one tenant's rows, are gathered at a time on a node, 2 for one token. 256 of a token's wait, for up to 2 minutes. | 429 |
 | An `audit` holds its window in memory: a 32nd of the heap, at about 30 bytes a row | 413 |
-| 50,000 windows, or 24 MiB of adjustments, in one `usage` call | 400 |
+| 50,000 windows, or 24 MiB of names of restated `max`, `min` and `latest` rows, in one `usage` call | 400 |
 | 20,000 connections to a node | New ones are closed |
 | 5 s of waiting for a handshake. In a rush, the newest connections go first. | The connection is closed |
 | 120 s idle, or 30 s with no progress in a body or a reply | The connection is closed |

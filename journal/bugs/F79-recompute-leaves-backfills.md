@@ -11,6 +11,9 @@
 
 Correcting the backfills at once was the other way. A restated maximum replaces its row, so it cannot be worked out before the window's own rows are complete.
 
+**What is left.** A second tester showed that a backfill which the bad build dropped is missed, since it left no adjustment to find. The ledger would have to record which windows and buckets each step touched.
+`restate` bills it.
+
 **Cost.** Before the window seals, its adjusted totals still show the old backfills. Restating uses the version's build of that moment, so a later patch then applies to those buckets of the whole window.
 If the log no longer holds the window's events, an operator must abandon the span. A backup does not carry the list.
 
