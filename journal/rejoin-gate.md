@@ -99,7 +99,7 @@ A machine that is cut off cannot be stopped, and its gates stay open. Its succes
 
 - Each vote, entry, confirmation of a read and reply names its sender's incarnation. A request is checked before and after it takes effect, since the successor may get its report in between.
 - Peers store the latest incarnations and pass them on in their reports. So neither a reboot of both nor a lost disk forgets them.
-- A peer notes an incarnation only from the address that it has for that node. Otherwise the old machine would push its successor out by booting.
+- A peer notes an incarnation only from the address that it has for that node, or once no such replica answers there. Otherwise the old machine would push its successor out by booting.
 - An outdated process goes back behind the gate only when a peer calls it, which shows that it holds the name again. It is then an old disk like any other.
 
 With negative seeds the simulation leaves replaced processes running, and sends each peer's calls to either. Without the fence, or without the stored file, it elects a leader that lacks committed entries. With both, 5,000 such seeds lost nothing.

@@ -11,6 +11,7 @@ import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -101,10 +102,21 @@ final class Fence {
         String address = replica.host().peers().addresses().apply(asker.node());
         if (address == null || address.equals(question.address())) {
             promises.notePeer(asker, incarnation);
+        } else if (incarnation > promises.peers().of(asker)) {
+            noteUnlessHeld(asker, incarnation);
         }
         return promises.peers().all().equals(stored)
                 ? CompletableFuture.completedFuture(null)
                 : replica.host().runInBackground(this::store);
+    }
+
+    /** A node that has only moved may be needed to elect the leader of control that gives it its seat. Its next round counts. */
+    private void noteUnlessHeld(ReplicaId asker, long incarnation) {
+        replica.host().peers().reports(replica.group(), List.of(asker.node())).thenAccept(reports -> {
+            if (reports.stream().noneMatch(report -> asker.equals(report.replica()))) {
+                promises.notePeer(asker, incarnation);
+            }
+        });
     }
 
     /**

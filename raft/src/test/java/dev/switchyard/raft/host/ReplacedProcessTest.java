@@ -42,6 +42,20 @@ class ReplacedProcessTest {
     }
 
     @Test
+    void oneThatHasOnlyMovedPassesTheGateBeforeItsPeersKnowItsAddress() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.stop("a", "b");
+            hosts.start("stranger");
+            hosts.giveName("a", "stranger");
+            hosts.start("a");
+            hosts.start("b");
+            Hosts.await("its gate opens", () -> hosts.status("a").waitingFor().isEmpty());
+        }
+    }
+
+    @Test
     void oneThatStartsAgainDoesNotSendItsSuccessorBehindTheGate() throws IOException {
         try (Hosts hosts = new Hosts(root).withMemory().found()) {
             hosts.append(3, 100);
