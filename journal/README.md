@@ -11,6 +11,7 @@ written before any code.
 | | [Few logs](few-logs.md) | What did real traffic cost, and should a partition be a Raft group? |
 | | [Rejoin gate](rejoin-gate.md) | How does a replica come back with an old or empty disk? |
 | | [Votes for a newcomer](stranger-votes.md) | How does a member that missed a move help to elect a leader? |
+| | [The last good copy](last-good-copy.md) | What is damage, and when may a replica delete anything? |
 | | [Raft transport](raft-transport.md) | Ratis's gRPC, or our own? |
 | | [Restart](restart.md) | How does a start not depend on how much log is kept? |
 | | [Loading](loading.md) | How is a replica useful before it has read its identities? |
@@ -25,6 +26,7 @@ written before any code.
 | | [A node's start](node-start.md) | Where do its fixed seconds go? |
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
+| | [Changing control's rules](changing-controls-rules.md) | How does a rule change without changing what old entries did? |
 | | [Hour ownership](hour-ownership.md) | One rule for every size, or hours as sums of minutes? |
 | | [Log time](log-time.md) | What is the time when one clock is wrong, or all jump? |
 | | [A dead node's name](dead-name.md) | Why did DNS stop acks? |
@@ -80,7 +82,8 @@ written before any code.
 | | [Period export](period-export.md) | How is a month added up in bounded memory? |
 | Reference | [Internals](internals.md) | What are the timers, files and internal limits of release 0.3? |
 | | [Test tools](test-tools.md) | What do the simulator, `chaos` and `bench` vary and check? |
-| Evidence | [Verifier](verifier.md) | How is every final read checked at full rate? |
+| Evidence | [Bugs](bugs) | For each bug of release 0.3: who found it, why it happened, and which test shows the fix? |
+| | [Verifier](verifier.md) | How is every final read checked at full rate? |
 | | [Simulator](simulator.md) | Which mistakes does it catch, and what did it find? |
 | | [Bugs found by faults](bugs-found-by-faults.md) | What broke on real processes? |
 | | [A check of the promises](check-of-promises.md) | Do they hold while separate machines fail, and what do faults cost? |

@@ -17,4 +17,4 @@ Correcting the backfills at once was the other way. A restated maximum replaces 
 **Cost.** Before the window seals, its adjusted totals still show the old backfills. Restating uses the version's build of that moment, so a later patch then applies to those buckets of the whole window.
 If the log no longer holds the window's events, an operator must abandon the span. A backup does not carry the list.
 
-**Test.** `FenceTest.aRecomputeListsItsUnsealedWindowsBackfillsUntilTheNewBuildHasRestatedThem`.
+**Test.** `FenceTest.aRecomputeListsItsUnsealedWindowsBackfillsUntilTheNewBuildHasRestatedThem`. For what is left, `system-tests/known-issues/recompute_leaves_dropped_backfills.py` is expected to fail.

@@ -14,4 +14,4 @@ a candidate that is wrong only on backfills would then finish its plan. The guar
 
 **Cost.** A comparison under a tolerance reads its rows twice.
 
-**Test.** `DifferencesTest.aToleranceAppliesToADistinctRowAndNotToEachMember`.
+**Test.** `DifferencesTest.aToleranceAppliesToADistinctRowAndNotToEachMember`. For backfills, `system-tests/known-issues/tolerance_stops_good_backfill.py` is expected to fail.

@@ -12,5 +12,6 @@
 
 **Left, and not yet tried.** An identity that has left memory is found on disk only by its first time, so a resend with a new time still counts again.
 Each replica still forgets by its own room, so one whose shortage lasts shortens the memory of any log that it comes to lead.
+`system-tests/known-issues/resend_with_new_time_counts_twice.py` shows the first, and is expected to fail.
 
 **Test.** `IdentityRoomTest.aDiskThatIsLowForAWhileCostsNoIdentityAndOneThatStaysLowCostsOnlyWhatHelps`.

@@ -10,6 +10,9 @@
 guard's rows too. If either version is patched while the recompute is held, it starts again as a plain replay. If the log no longer has a window's
 events, the guard's own repair still copies the rows that it has, and the trail names the gap.
 
+**Still open.** The tester of the fixes to control, a model, sealed 11 again by patching both versions after a rollback. The old guard then only repairs its windows (F77), and that
+path, `RecomputeRules.repairOnly`, copies rows with no replay. A replay there needs the base's build for the candidate's rows. The simulator does not check those rows once the base has been patched.
+
 **Cost.** Such a repair reads the log again.
 
-**Test.** `GuardingTest.aRepairAfterTheBaseWasPatchedSealsOneBuildsRows`.
+**Test.** `GuardingTest.aRepairAfterTheBaseWasPatchedSealsOneBuildsRows`. For what is open, `system-tests/known-issues/old_guard_seals_mix_of_builds.py` is expected to fail.

@@ -13,5 +13,6 @@ that calls its clock synchronized, as `timedatectl` reports, or else `confirm-ti
 
 **Left.** Two fast clocks of three at the founding still decide the time. To the nodes that looks exactly like one slow clock, which must move nothing, and
 before the first tick no command can be logged to settle it. Preferring a synchronized clock there has not been tried.
+`system-tests/known-issues/fast_clocks_at_the_founding.py` shows it, and is expected to fail.
 
 **Test.** `LogTimeTest.afterAllMachinesHaveRestartedClocksThatNoKernelVouchesForCrossOnlyMinutes`. No test runs the real `timedatectl`.

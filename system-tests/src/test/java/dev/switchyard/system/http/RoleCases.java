@@ -1,4 +1,5 @@
 package dev.switchyard.system.http;
+import dev.switchyard.core.backup.BackupFormat;
 
 import static dev.switchyard.system.http.Caller.event;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,7 +38,8 @@ abstract class RoleCases {
                     Instant start = template.endsWith("/adjusted-rows") ? time.minusSeconds(600) : time;
                     String path = template.replace("{size}", "2s")
                             .replace("{start}", start.toString())
-                            .replace("{tenant}", "acme");
+                            .replace("{tenant}", "acme")
+                            .replace("/backup/windows", "/backup/windows?format=" + BackupFormat.FORMAT);
                     String needed = operation.at("/security/0/token/0").asText("any");
                     roles.forEach((caller, has) -> {
                         int status = caller.call(method.toUpperCase(Locale.ROOT), path, Map.of(), new byte[0])
