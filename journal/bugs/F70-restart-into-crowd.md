@@ -10,4 +10,7 @@ Found by the tester of the replication report's leads, a model.
 
 **Cost.** None.
 
+**Limit.** A snapshot is now replaced only if the machine's own check fails. One that passes its manifest and that check, and fails only its preparation, is opened again and again.
+No such file is known, and `LoadingTest` no longer covers one.
+
 **Test.** `LoadingTest.aPreparationThatLacksDescriptorsIsRunAgainAndCostsNoSnapshot`.

@@ -117,13 +117,16 @@ class LoadingTest {
                 throw new DamageException("a file is damaged");
             }
         };
+        AtomicInteger openings = new AtomicInteger();
+        hosts.hindrances(slow).onRestore = openings::incrementAndGet;
         hosts.start(slow);
         hosts.assertAllHeldBy(ABC);
         assertThat(runs).hasValue(2);
+        assertThat(openings).hasValue(2);
     }
 
     @Test
-    void aSnapshotThatPassesItsChecksumsButNotThePreparationIsReplaced() throws IOException {
+    void aSnapshotThatPassesItsChecksumsButNotThePreparationOrTheMachinesCheckIsReplaced() throws IOException {
         hosts.hindrances(slow).bulkByte = 1;
         hosts.machine(slow).trimKeeping(1).join();
         hosts.stop(slow);

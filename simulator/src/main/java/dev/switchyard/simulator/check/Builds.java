@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +50,22 @@ final class Builds {
     /** By candidate, the epoch of its last waiver. */
     private final Map<String, Long> waived = new HashMap<>();
 
-    /** The guards whose windows took the base's rows, while the candidate kept its own code. */
-    private final Set<Long> repairedGuards = new HashSet<>();
+    /** By guard, the last repair in which its windows took the base's rows, while the candidate kept its own code. */
+    private final Map<Long, Recompute> repairs = new HashMap<>();
 
     /** By version, the last. */
     private final Map<String, LedgerOrder> fences = new HashMap<>();
 
-    boolean isRepaired(Epoch epoch) {
-        return epoch.guard() != null && repairedGuards.contains(epoch.guard().number());
+    /** Whether such a repair may have given the epoch's windows other rows than the candidate's own. */
+    boolean isChangedByRepair(Epoch epoch) {
+        GuardTerms guard = epoch.guard();
+        if (guard == null
+                || !repairs.containsKey(guard.number())
+                || !epoch.owners().containsKey(guard.candidate())) {
+            return false;
+        }
+        Map<String, String> base = lifelong(guard.base());
+        return base == null || !base.equals(lifelong(guard.candidate()));
     }
 
     void saw(List<JobVersion> versions) {
@@ -69,7 +79,12 @@ final class Builds {
 
     void ordered(Change cause, long epoch, LedgerOrder order) {
         if (order.reach() != null && order.reach().onlyGuard() != 0) {
-            repairedGuards.add(order.reach().onlyGuard());
+            long guard = order.reach().onlyGuard();
+            if (order.kind() == LedgerOrder.Kind.HOLD) {
+                repairs.put(guard, new Recompute(epoch, false, order));
+            } else {
+                Objects.requireNonNull(repairs.get(guard)).order = order;
+            }
             return;
         }
         if (order.like() != null) {
@@ -86,11 +101,9 @@ final class Builds {
 
     /** Call it before each entry of the ledger's root, with the newest epoch that the root will then have. */
     void ledgerReaches(long epoch, Supplier<Set<Window>> sealed) {
-        for (Recompute each : recomputes.values()) {
-            if (each.missed == null && each.holdEpoch <= epoch) {
-                each.missed = sealed.get();
-            }
-        }
+        Stream.concat(recomputes.values().stream(), repairs.values().stream())
+                .filter(each -> each.missed == null && each.holdEpoch <= epoch)
+                .forEach(each -> each.missed = sealed.get());
     }
 
     /** Null if it has been patched to bill differently. */
@@ -110,10 +123,10 @@ final class Builds {
 
     /** The settings with which all of a version's rows in that state of a window are computed; null if they may be mixed. */
     @Nullable
-    Map<String, String> of(String version, WindowHeader header, Epoch epoch) {
-        if (isRepaired(epoch)
+    Map<String, String> of(String version, WindowHeader header, Epoch epoch, LongPredicate hasEventsSince) {
+        if (isChangedByRepair(epoch)
                 && Objects.requireNonNull(epoch.guard()).candidate().equals(version)) {
-            return null; // BadRowsNeverSeal checks how these end.
+            return afterRepair(header, epoch, hasEventsSince);
         }
         Recompute last = recomputes.get(version);
         if (lifelong(version) != null) {
@@ -135,6 +148,24 @@ final class Builds {
         return header.window().startS() > last.order.atS() || reaches(last, header.window(), epoch, since)
                 ? since
                 : null;
+    }
+
+    /** Later events are again the candidate's own to compute, until the guard next objects. */
+    private @Nullable Map<String, String> afterRepair(WindowHeader header, Epoch epoch, LongPredicate hasEventsSince) {
+        GuardTerms guard = guardOf(epoch);
+        if (guard == null) {
+            return null;
+        }
+        Recompute repair = Objects.requireNonNull(repairs.get(guard.number()));
+        Recompute last = recomputes.get(guard.candidate());
+        boolean reached = repair.order.kind() == LedgerOrder.Kind.REPLACE
+                && (header.sealed() || header.asOfS() > repair.order.atS())
+                && repair.missed != null
+                && !repair.missed.contains(header.window());
+        boolean replayedSince = last != null
+                && last.holdEpoch > repair.holdEpoch
+                && !guard.base().equals(last.order.like());
+        return reached && !replayedSince && !hasEventsSince.test(repair.order.atS()) ? lifelong(guard.base()) : null;
     }
 
     private @Nullable Map<String, String> since(String version, String first) {

@@ -126,6 +126,16 @@ final class Expected {
                 .count();
     }
 
+    /** Whether an event of the version's tenants was logged for the window in that time. */
+    boolean hasEvents(Window window, String version, long sinceS, long asOfS) {
+        BucketSet owned = decisions.epochOf(window).owners().get(version);
+        return owned != null
+                && events.in(window, asOfS).stream()
+                        .anyMatch(accepted -> accepted.loggedAtS() >= sinceS
+                                && owned.contains(Partitioner.bucket(
+                                        accepted.event().identity().tenant())));
+    }
+
     private static Map<BucketSet, Map<String, String>> jobs(
             Map<String, BucketSet> versions, Function<String, @Nullable Map<String, String>> settingsOf) {
         Map<BucketSet, Map<String, String>> jobs = new HashMap<>();

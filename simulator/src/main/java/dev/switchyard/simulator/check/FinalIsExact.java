@@ -39,7 +39,8 @@ final class FinalIsExact {
                         || decisions.mayHold(epoch.owners().keySet()),
                 "nothing keeps it from sealing: %s",
                 header);
-        Function<String, @Nullable Map<String, String>> settingsOf = owner -> decisions.builds.of(owner, header, epoch);
+        Function<String, @Nullable Map<String, String>> settingsOf = owner ->
+                decisions.builds.of(owner, header, epoch, sinceS -> expected.hasEvents(window, owner, sinceS, asOfS));
         Map<Expected.Series, Expected.Sum> right =
                 Expected.shown(expected.rows(window, asOfS, epoch.owners(), settingsOf));
         right.keySet().removeIf(series -> tenant != null && !series.tenant().equals(tenant));

@@ -25,7 +25,7 @@ final class VersionsOnlyRise {
         }
         // A recompute that changes the rows is one more amendment.
         if (header != null
-                && !decisions.builds.isRepaired(decisions.epochOf(header.window()))
+                && !decisions.builds.isChangedByRepair(decisions.epochOf(header.window()))
                 && decisions.billAsEver(
                         decisions.epochOf(header.window()).owners().keySet())) {
             Window window = header.window();

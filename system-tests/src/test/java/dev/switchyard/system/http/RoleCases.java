@@ -1,9 +1,9 @@
 package dev.switchyard.system.http;
-import dev.switchyard.core.backup.BackupFormat;
 
 import static dev.switchyard.system.http.Caller.event;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.cluster.Tokens;
