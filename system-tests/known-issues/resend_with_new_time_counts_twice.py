@@ -8,7 +8,9 @@ def main():
     c = Cluster("--windows", "2s", "--lateness", "8s", "--max-future", "1s", "--grace", "1s", "--logs", "1", heap="512m")
     c.env["SWITCHYARD_JAVA_OPTS"] += " -Dswitchyard.longMemoryBytes=0"
     with c:
-        c.send([event("warm")]); first = event("acme"); at = time.time()
+        c.send([event("warm")])
+        time.sleep((2 - time.time()) % 10)  # Identities leave in spans of 10 s, and theirs must end well after they came.
+        first = event("acme"); at = time.time()
         c.send([first] + [event(f"t{i}") for i in range(20_000)])  # More than the smallest volume of identities holds.
         until(lambda: seconds(c.status().get("remembered_since", iso(0))) > at + 1, 120, "it leaves memory")
         if c.status().get("certain_since"): raise Harness("it has left the disk too")
