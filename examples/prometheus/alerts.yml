@@ -55,6 +55,12 @@ groups:
         annotations:
           summary: "A worker committed a row that its version does not own. The ledger refused it."
           action: "Totals are safe, but this is a bug in Switchyard. Keep the nodes' logs."
+      - alert: SwitchyardTaskFailed
+        expr: increase(switchyard_task_failures[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A task on {{ $labels.instance }} threw, and the node went on."
+          action: "This is a bug in Switchyard. Keep the node's log, and restart the node if anything waits for it."
   - name: switchyard-cluster
     rules:
       - alert: SwitchyardDown

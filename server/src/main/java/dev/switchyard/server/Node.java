@@ -40,6 +40,7 @@ import dev.switchyard.server.runtime.BootFolder;
 import dev.switchyard.server.runtime.Descriptors;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
+import dev.switchyard.server.runtime.LastingFailures;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.NativeLibraries;
@@ -126,6 +127,7 @@ public final class Node implements AutoCloseable {
         StrainGauge gauge = new StrainGauge();
         watcher.every(1000, gauge::look);
         WarmUp warmUp = new WarmUp();
+        LastingFailures failures = new LastingFailures(Loop::nowMs);
         // Set before the first heartbeat.
         CompletableFuture<Refusals> refusals = new CompletableFuture<>();
         Supplier<Vitals> vitals = () -> new Vitals(
@@ -135,11 +137,12 @@ public final class Node implements AutoCloseable {
                 gauge.strain(),
                 warmUp.isRunning(),
                 budget.limitsReached(),
+                failures.report(),
                 refusals.join().awaited(),
                 tls == null ? null : tls.expires());
         ControlPlane control =
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
-        CommitSender sender = keep(new CommitSender(ledger));
+        CommitSender sender = keep(new CommitSender(ledger, failures));
         Partitions partitions = keep(new Partitions(
                 config.data().resolve("identities"),
                 config,
@@ -150,6 +153,7 @@ public final class Node implements AutoCloseable {
                 warmUp,
                 workers,
                 sender,
+                failures,
                 budget));
         // Until control has been heard, the retention may be an older and shorter one.
         AtomicBoolean heard = new AtomicBoolean();

@@ -7,10 +7,12 @@ import dev.switchyard.core.worker.JobThreads;
 import dev.switchyard.core.worker.Spill;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One thread of a worker, and the runs that it owns. The node's credit bounds its queue. */
@@ -44,30 +47,48 @@ final class Runner implements Runnable {
 
     private final WorkerMessages.Setup setup;
     private final RowBudget budget;
+    private final Path scratch;
     private final JobThreads threads;
     private final Consumer<Message> out;
     private final BlockingQueue<Order> queue = new LinkedBlockingQueue<>();
     private final Map<Long, Run> runs = new HashMap<>();
     private volatile @Nullable Run running;
-    private final AtomicLong entries = new AtomicLong();
+    private volatile boolean configuring;
+    /** Entries and instances of the job, counted as each is begun. */
+    private final AtomicLong begun = new AtomicLong();
 
     private boolean busy;
     private long changedAtNanos;
     private long busyBeforeNanos;
 
     // The watchdog's own.
-    private long seenEntries;
+    private long seenBegun;
     private int seenOffset;
     private int stillFor;
 
     /** @param budget shared by all the worker's threads */
-    Runner(WorkerMessages.Setup setup, JobLoader jobs, RowBudget budget, Consumer<Message> out) {
+    Runner(WorkerMessages.Setup setup, Supplier<Job> jobs, RowBudget budget, Path scratch, Consumer<Message> out) {
         this.setup = setup;
         this.budget = budget;
+        this.scratch = scratch;
         this.out = out;
         // The other half is for the node, whose acks come first.
         int maxParts = Math.max(1, Math.min(MAX_PARTS, Runtime.getRuntime().availableProcessors() / 2));
-        threads = new LoadedThreads(jobs::create, maxParts, System::nanoTime);
+        threads = new LoadedThreads(() -> configured(jobs), maxParts, System::nanoTime);
+    }
+
+    private Job configured(Supplier<Job> jobs) {
+        begun.incrementAndGet();
+        configuring = true;
+        try {
+            return jobs.get();
+        } finally {
+            configuring = false;
+        }
+    }
+
+    boolean isConfiguring() {
+        return configuring;
     }
 
     void submit(Message order, List<Message> entries) {
@@ -112,7 +133,7 @@ final class Runner implements Runnable {
         String build = setup.build().id();
         Computation computation =
                 new Computation(setup.settings(), task, open.from(), threads, build, Computation.CHUNK_BYTES, commits);
-        computation.spillTo(new Spill(budget::limitOfARun, ScratchFile::new));
+        computation.spillTo(new Spill(budget::limitOfARun, () -> new ScratchFile(scratch)));
         computation.reportFloodsTo(
                 tenant -> out.accept(new Message(Kind.FLOOD, task.attempt(), 0, Bytes.utf8(tenant))));
         end(task.attempt());
@@ -133,13 +154,19 @@ final class Runner implements Runnable {
         if (run == null) {
             return;
         }
-        entries.incrementAndGet();
+        begun.incrementAndGet();
         running = run;
         try {
             run.computation.apply(entry.number(), entry.body());
             long rowBytes = run.computation.memoryBytes();
             budget.add(rowBytes - run.rowBytes);
             run.rowBytes = rowBytes;
+        } catch (ScratchFile.Failure e) {
+            send(
+                    run,
+                    WorkerReport.Stuck.withoutEvent(
+                            run.task.partition(), Instant.now(), String.valueOf(e.getMessage())));
+            end(attempt);
         } catch (Throwable e) {
             WorkerMain.freeReserveOn(e);
             if (!reportStuck(describe(e))) {
@@ -194,14 +221,14 @@ final class Runner implements Runnable {
         return busyBeforeNanos + (busy ? System.nanoTime() - changedAtNanos : 0);
     }
 
-    /** For the watchdog: for how many looks in a row the job has been in the same event. */
+    /** For the watchdog: for how many looks in a row the job has been in the same event, or the same {@code configure}. */
     int look() {
         Run run = running;
         BlockReader event = run == null ? null : run.computation.current();
         int offset = event == null ? -1 : event.position();
-        stillFor = offset >= 0 && offset == seenOffset && entries.get() == seenEntries ? stillFor + 1 : 0;
+        stillFor = (offset >= 0 || configuring) && offset == seenOffset && begun.get() == seenBegun ? stillFor + 1 : 0;
         seenOffset = offset;
-        seenEntries = entries.get();
+        seenBegun = begun.get();
         return stillFor;
     }
 

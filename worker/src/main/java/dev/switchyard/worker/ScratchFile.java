@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.switchyard.core.spill.RowFiles;
+import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,16 +13,29 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** A temporary file that has no name once it is open, so that a worker that is killed leaves nothing behind. */
 final class ScratchFile implements RowFiles.Draft, RowFiles.Stored {
+    /** The machine's fault, and not the job's. */
+    static final class Failure extends UncheckedIOException {
+        private static final long serialVersionUID = 1;
+
+        private Failure(Path folder, IOException cause) {
+            super(WorkerReport.Stuck.NO_SCRATCH + folder + ": " + cause, cause);
+        }
+    }
+
+    private final Path folder;
     private final FileChannel file;
 
-    ScratchFile() {
+    ScratchFile(Path folder) {
+        this.folder = folder;
         try {
-            file = FileChannel.open(Files.createTempFile("switchyard-rows", null), READ, WRITE, DELETE_ON_CLOSE);
+            file = FileChannel.open(
+                    Files.createTempFile(folder, "switchyard-rows", null), READ, WRITE, DELETE_ON_CLOSE);
         } catch (IOException e) {
-            throw failed(e);
+            throw new Failure(folder, e);
         }
     }
 
@@ -34,7 +48,7 @@ final class ScratchFile implements RowFiles.Draft, RowFiles.Stored {
             }
         } catch (IOException e) {
             delete();
-            throw failed(e);
+            throw new Failure(folder, e);
         }
     }
 
@@ -58,7 +72,7 @@ final class ScratchFile implements RowFiles.Draft, RowFiles.Stored {
                 }
             }
         } catch (IOException e) {
-            throw failed(e);
+            throw new Failure(folder, e);
         }
         return Bytes.of(found.array());
     }
@@ -68,11 +82,7 @@ final class ScratchFile implements RowFiles.Draft, RowFiles.Stored {
         try {
             file.close();
         } catch (IOException e) {
-            throw failed(e);
+            throw new Failure(folder, e);
         }
-    }
-
-    private static UncheckedIOException failed(IOException e) {
-        return new UncheckedIOException("cannot keep rows in " + System.getProperty("java.io.tmpdir") + ": " + e, e);
     }
 }

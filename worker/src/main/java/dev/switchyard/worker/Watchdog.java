@@ -10,6 +10,8 @@ import java.util.function.LongConsumer;
 /** Looks at a worker's threads once a second. It counts looks and not time, so that a paused machine is not taken for a job that hangs. */
 final class Watchdog implements Runnable {
     static final int HANG_AFTER_S = 10;
+    /** As long as the node allows the first one. */
+    static final int CONFIGURE_S = 60;
 
     private static final int BUSY_OVER_S = 5;
 
@@ -41,12 +43,17 @@ final class Watchdog implements Runnable {
         }
     }
 
+    static boolean isHung(Runner runner) {
+        boolean wasConfiguring = runner.isConfiguring();
+        return runner.look() >= (wasConfiguring ? CONFIGURE_S : HANG_AFTER_S);
+    }
+
     private void look(int oldest) {
         long nowNanos = System.nanoTime();
         long most = 0;
         for (Runner runner : runners) {
             long[] before = busyNanos.computeIfAbsent(runner, added -> new long[BUSY_OVER_S]);
-            if (runner.look() >= HANG_AFTER_S) {
+            if (isHung(runner)) {
                 onHang.accept(runner);
             }
             long busy = runner.busyNanos();

@@ -103,7 +103,8 @@ public final class WorkerMain {
         }
         // A table that doubles needs three times its size for a moment.
         RowBudget budget = new RowBudget(Runtime.getRuntime().maxMemory() / 5);
-        Runners runners = new Runners(() -> new Runner(setup, jobs, budget, this::send));
+        Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+        Runners runners = new Runners(() -> new Runner(setup, jobs::create, budget, scratch, this::send));
         loaded.complete(runners);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> exits(runners.all())));
         new Thread(new Watchdog(runners.all(), this::hangs, this::beat), "watchdog").start();
@@ -143,7 +144,12 @@ public final class WorkerMain {
     }
 
     private void hangs(Runner runner) {
-        blame(runner, "the job did not return within " + Watchdog.HANG_AFTER_S + " s");
+        if (runner.isConfiguring()) {
+            String why = "the job's configure did not return within " + Watchdog.CONFIGURE_S + " s";
+            send(new Message(Kind.LAST_WORDS, 0, 0, Bytes.utf8(why)));
+        } else {
+            blame(runner, "the job did not return within " + Watchdog.HANG_AFTER_S + " s");
+        }
         Runtime.getRuntime().halt(1);
     }
 

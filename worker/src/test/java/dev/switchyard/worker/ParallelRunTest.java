@@ -37,8 +37,8 @@ import org.junit.jupiter.api.Test;
 /** One run on real threads, with a clock by which its job is always busy. */
 class ParallelRunTest {
     private static final long START_S = 1_800_000_000;
-    private static final Settings SETTINGS = new Settings(List.of(4L), 60, 0, 1, 1, 1, 5);
-    private static final List<Bytes> LOG = log();
+    static final Settings SETTINGS = new Settings(List.of(4L), 60, 0, 1, 1, 1, 5);
+    static final List<Bytes> LOG = log();
 
     private final Map<String, List<Bytes>> blocks = new TreeMap<>();
 

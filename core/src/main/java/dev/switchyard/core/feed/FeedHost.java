@@ -14,6 +14,9 @@ public interface FeedHost {
     /** Records, or with null clears, the event that a lane cannot get past. */
     void setStuck(Lane lane, WorkerReport.@Nullable Stuck stuck);
 
+    /** Records, or with null clears, why a lane's worker can be given no run. */
+    default void setUnfed(Lane lane, @Nullable String cause) {}
+
     /** Sends it to the ledger. */
     void offer(Commit chunk);
 

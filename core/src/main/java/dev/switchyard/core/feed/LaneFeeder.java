@@ -6,6 +6,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,8 @@ final class LaneFeeder implements Feed.Sink {
     private void start(Worker ready, long ledgerS) {
         long cursorS = host.replaysAll(lane) ? source.state().oldestS() : ledgerS;
         Checkpoint from = source.state().checkpointFor(cursorS);
+        host.setUnfed(
+                lane, from == null ? "the log no longer reaches back to " + Instant.ofEpochSecond(cursorS) : null);
         if (from != null) {
             worker = ready;
             computedS = cursorS;
@@ -143,5 +146,6 @@ final class LaneFeeder implements Feed.Sink {
         }
         endHandover();
         clearStuck();
+        host.setUnfed(lane, null);
     }
 }

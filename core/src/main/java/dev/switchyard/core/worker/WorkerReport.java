@@ -28,6 +28,7 @@ public record WorkerReport(
     public record Stuck(
             int partition, String tenant, String meter, String source, String id, Instant time, String error) {
         public static final String IN_BACKFILL = "in a backfill: ";
+        public static final String NO_SCRATCH = "its node cannot keep rows in ";
 
         /** For the event at which a reader stands. */
         public static Stuck on(int partition, BlockReader event, String error) {
@@ -46,6 +47,11 @@ public record WorkerReport(
         /** Whether earlier commits may lack additions, so that going on from the last one is not enough. */
         public boolean spoilsCommits() {
             return error.contains(JobCall.LATE_USE);
+        }
+
+        /** Whether the node's temporary folder failed, and not the job. */
+        public boolean isOfTheMachine() {
+            return !hasEvent() && (error.startsWith(NO_SCRATCH) || error.startsWith(IN_BACKFILL + NO_SCRATCH));
         }
 
         /** Whether only adjustments wait for it. */

@@ -38,6 +38,7 @@ class FeedTest {
     private final List<LogEntry> log = new ArrayList<>();
     private final List<List<Long>> handedOver = new ArrayList<>();
     private final Map<Lane, RunListener> opened = new HashMap<>();
+    private final Map<Lane, String> unfed = new HashMap<>();
     private long nowMs;
     private boolean busy;
     private boolean room = true;
@@ -99,6 +100,20 @@ class FeedTest {
         assertThat(opened).containsOnlyKeys(lanes);
     }
 
+    @Test
+    void aLaneWhoseCursorIsBeforeTheLogIsReported() {
+        Lane lane = Lane.owner("v1");
+        opened.clear();
+        LaneFeeder feeder = new LaneFeeder(lane, 0, around, around);
+        feeder.answered(state.oldestS() - 1, List.of());
+        assertThat(opened).isEmpty();
+        assertThat(unfed.get(lane)).startsWith("the log no longer reaches back to");
+
+        feeder.answered(state.oldestS(), List.of());
+        assertThat(opened).containsOnlyKeys(lane);
+        assertThat(unfed).isEmpty();
+    }
+
     private void applyTick() {
         applyBatch(new Advance(0, 0, List.of(Epoch.first("v1")), new long[] {NOW_S}));
     }
@@ -123,6 +138,11 @@ class FeedTest {
 
         @Override
         public void setStuck(Lane lane, WorkerReport.@Nullable Stuck stuck) {}
+
+        @Override
+        public void setUnfed(Lane lane, @Nullable String cause) {
+            unfed.compute(lane, (same, before) -> cause);
+        }
 
         @Override
         public void offer(Commit chunk) {}

@@ -80,6 +80,7 @@ final class LocalReplicas {
                 now.strain(),
                 now.warmingUp(),
                 now.limitsReached(),
+                now.failures(),
                 now.awaitsRefusalsOf(),
                 clock.witnessedMs(),
                 clock.isSynchronized(),

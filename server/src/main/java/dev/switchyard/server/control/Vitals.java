@@ -13,5 +13,6 @@ public record Vitals(
         Heartbeat.Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
+        List<String> failures,
         List<String> awaitsRefusalsOf,
         @Nullable Instant certificateExpires) {}

@@ -6,6 +6,7 @@ import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.server.runtime.LastingFailures;
 import dev.switchyard.server.runtime.Loop;
 import java.util.HashMap;
 import java.util.List;
@@ -20,12 +21,14 @@ public final class CommitSender implements AutoCloseable {
             Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 32);
 
     private final RemoteLedger ledger;
+    private final LastingFailures failures;
     private final Loop loop = new Loop("commits");
     private final Map<GroupId, CommitLine> lines = new HashMap<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    public CommitSender(RemoteLedger ledger) {
+    public CommitSender(RemoteLedger ledger, LastingFailures failures) {
         this.ledger = ledger;
+        this.failures = failures;
         loop.every(CommitLine.LOOK_EVERY_MS, () -> lines.values().forEach(CommitLine::refreshIfOld));
     }
 
@@ -64,9 +67,11 @@ public final class CommitSender implements AutoCloseable {
 
     private final class Host implements CommitLine.Host {
         private final GroupId group;
+        private final String task;
 
         Host(GroupId group) {
             this.group = group;
+            task = "send its workers' commits to " + group;
         }
 
         @Override
@@ -92,9 +97,10 @@ public final class CommitSender implements AutoCloseable {
         @Override
         public void send(
                 Set<Integer> partitions, List<Commit> commits, Consumer<List<Cursors>> answered, Runnable failed) {
-            ledger.commit(group, partitions, commits)
-                    .whenComplete(
-                            (answer, error) -> loop.execute(error == null ? () -> answered.accept(answer) : failed));
+            ledger.commit(group, partitions, commits).whenComplete((answer, error) -> {
+                failures.note(task, error);
+                loop.execute(error == null ? () -> answered.accept(answer) : failed);
+            });
         }
     }
 

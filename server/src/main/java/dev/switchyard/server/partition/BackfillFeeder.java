@@ -33,6 +33,10 @@ import org.slf4j.LoggerFactory;
 final class BackfillFeeder implements Backfiller.Host {
     private static final Logger LOG = LoggerFactory.getLogger(BackfillFeeder.class);
 
+    private static final String READ = "read";
+    private static final String COMPUTE = "compute";
+    private static final String RECORD = "record";
+
     /** Most backfills are recorded sooner, and then no entry needs reading. */
     private static final long LOOK_AFTER_MS = 300;
 
@@ -103,7 +107,7 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void read(long index, Consumer<Bytes> entry, Runnable failed) {
-        deliver(read(index), entry, failed);
+        deliver(READ, read(index), entry, failed);
     }
 
     private CompletableFuture<Bytes> read(long index) {
@@ -122,12 +126,17 @@ final class BackfillFeeder implements Backfiller.Host {
     public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Runnable failed) {
         Build build = node.link().builds().get(run.version());
         if (build == null) {
-            source.loop().execute(failed);
+            deliver(
+                    COMPUTE,
+                    CompletableFuture.failedFuture(
+                            new IllegalStateException("this node knows no build of " + run.version())),
+                    chunks,
+                    failed);
             return;
         }
         BackfillComputation computation = new BackfillComputation(
                 run, event -> source.loop().execute(() -> setStuck(Lane.owner(run.version()), event)));
-        deliver(computation.start(node.sideWorkers(), build), chunks, failed);
+        deliver(COMPUTE, computation.start(node.sideWorkers(), build), chunks, failed);
     }
 
     private void setStuck(Lane lane, WorkerReport.Stuck event) {
@@ -146,7 +155,7 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed) {
-        deliver(node.sender().adjustments().offer(slice), answer, failed);
+        deliver(RECORD, node.sender().adjustments().offer(slice), answer, failed);
     }
 
     @Override
@@ -156,7 +165,7 @@ final class BackfillFeeder implements Backfiller.Host {
             recordedSerial = serial;
             leader.recordedBackfills(serial);
             waitingBuckets.forgetThrough(serial);
-            clearStuck();
+            clearFailures();
         }
         while (!waiters.isEmpty() && waiters.element().serial <= serial) {
             waiters.remove().recorded.complete(null);
@@ -164,27 +173,33 @@ final class BackfillFeeder implements Backfiller.Host {
         poll();
     }
 
-    private <T> void deliver(CompletableFuture<T> call, Consumer<T> result, Runnable failed) {
+    private <T> void deliver(String step, CompletableFuture<T> call, Consumer<T> result, Runnable failed) {
         call.whenComplete((value, failure) -> source.loop().execute(() -> {
             if (closed) {
                 return;
             }
+            // A stuck job has its own report.
+            node.failures().note(task(step), stuck.isEmpty() ? failure : null);
             if (failure == null) {
                 result.accept(value);
             } else {
-                LOG.debug("A backfill of log {} will be tried again", partition, failure);
                 failed.run();
             }
         }));
     }
 
-    private void clearStuck() {
+    private String task(String step) {
+        return step + " a backfill of log " + partition;
+    }
+
+    private void clearFailures() {
+        List.of(READ, COMPUTE, RECORD).forEach(step -> node.failures().ended(task(step)));
         stuck.forEach(lane -> node.workers().setStuck(lane, stuckKey(), null));
         stuck.clear();
     }
 
     void close() {
         closed = true;
-        clearStuck();
+        clearFailures();
     }
 }

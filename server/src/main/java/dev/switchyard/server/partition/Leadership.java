@@ -44,7 +44,9 @@ final class Leadership implements CommitLine.Subscriber {
         Log log = new ReplicaLog(source.replica(), source.loop(), this::poll);
         leader = source.state().lead(partition, log, ThreadLocalRandom.current().nextLong());
         feeders = new LaneFeeders(
-                partition, source, new NodeFeedHost(partition, node.workers(), node.sender(), leader::holdBack));
+                partition,
+                source,
+                new NodeFeedHost(partition, node.workers(), node.sender(), node.failures(), leader::holdBack));
         backfills = new BackfillFeeder(partition, source, node, leader);
     }
 

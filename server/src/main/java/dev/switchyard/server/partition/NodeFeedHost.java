@@ -7,6 +7,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.server.ledger.CommitSender;
+import dev.switchyard.server.runtime.LastingFailures;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.worker.Workers;
 import java.util.HashSet;
@@ -25,10 +26,13 @@ final class NodeFeedHost implements FeedHost {
     private final int partition;
     private final Workers workers;
     private final CommitSender sender;
+    private final LastingFailures failures;
     private final Consumer<String> onFlood;
     private final Set<Lane> stuckLanes = new HashSet<>();
 
-    NodeFeedHost(int partition, Workers workers, CommitSender sender, Consumer<String> onFlood) {
+    NodeFeedHost(
+            int partition, Workers workers, CommitSender sender, LastingFailures failures, Consumer<String> onFlood) {
+        this.failures = failures;
         this.onFlood = onFlood;
         this.partition = partition;
         this.workers = workers;
@@ -48,6 +52,16 @@ final class NodeFeedHost implements FeedHost {
             LOG.warn("{} is stuck in log {}: {}", lane, partition, Json.MAPPER.valueToTree(stuck));
         }
         workers.setStuck(lane, partition, stuck);
+    }
+
+    @Override
+    public void setUnfed(Lane lane, @Nullable String cause) {
+        String task = "run " + lane + " on log " + partition;
+        if (cause == null) {
+            failures.ended(task);
+        } else {
+            failures.failed(task, cause);
+        }
     }
 
     @Override

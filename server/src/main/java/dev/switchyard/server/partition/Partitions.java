@@ -20,6 +20,7 @@ import dev.switchyard.server.control.NewLogs;
 import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
+import dev.switchyard.server.runtime.LastingFailures;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Pools;
@@ -71,6 +72,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             TimelineFeed timeline,
             Workers workers,
             CommitSender sender,
+            LastingFailures failures,
             SideWorkers sideWorkers,
             Executor readers,
             Executor background,
@@ -112,6 +114,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             WarmUp warmUp,
             Workers workers,
             CommitSender sender,
+            LastingFailures failures,
             MemoryBudget memory) {
         this.folder = folder;
         this.gauge = gauge;
@@ -131,6 +134,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 timeline,
                 workers,
                 sender,
+                failures,
                 workers.side(link, readers),
                 readers,
                 background,

@@ -169,6 +169,7 @@ class ControlPlaneTest {
                         false,
                         List.of(),
                         List.of(),
+                        List.of(),
                         null));
         plane.start(new Host());
         return plane;

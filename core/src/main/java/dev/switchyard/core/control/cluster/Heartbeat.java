@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param memory for identities
  * @param warmingUp whether it is still compiling the code that a partition's leader runs
  * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
+ * @param failures what it has long been retrying in vain, each as words that can follow its name
  * @param awaitsRefusalsOf the members whose lists of refused events it has yet to copy its share from
  * @param witnessedMs the time by its {@link TimeWitness}; null if that cannot tell
  * @param clockSynchronized whether its kernel says so of its wall clock; it is asked only while there is no witness
@@ -35,6 +36,7 @@ public record Heartbeat(
         Strain strain,
         boolean warmingUp,
         List<String> limitsReached,
+        List<String> failures,
         List<String> awaitsRefusalsOf,
         @Nullable Long witnessedMs,
         boolean clockSynchronized,
@@ -116,6 +118,7 @@ public record Heartbeat(
                 Remembered.ALL,
                 Strain.IDLE,
                 false,
+                List.of(),
                 List.of(),
                 List.of(),
                 witnessedMs,

@@ -124,8 +124,10 @@ final class Guard {
         }
         WorkerReport base = census.worker(Lane.owner(ramp.from()), node, nowMs);
         int crashes = newCrashes(node, report) - (base == null ? 0 : newCrashes(node, base));
-        if (!report.stuck().isEmpty() && lasted("stuck " + lane + node, 0, nowMs) >= STUCK_FOR_MS) {
-            return Optional.of(lane + " " + report.stuck().get(0).inOneLine());
+        List<WorkerReport.Stuck> stuck =
+                report.stuck().stream().filter(each -> !each.isOfTheMachine()).toList();
+        if (!stuck.isEmpty() && lasted("stuck " + lane + node, 0, nowMs) >= STUCK_FOR_MS) {
+            return Optional.of(lane + " " + stuck.get(0).inOneLine());
         }
         if (crashes > MAX_CRASHES) {
             return Optional.of("%s's worker died or hung %d times on %s".formatted(lane, crashes, node));
@@ -171,7 +173,8 @@ final class Guard {
                         .orElse(false));
         boolean toBlame = baseAtWork || worker == null || !ready || worker.busyShare() > 0.5;
         long lagS = baseS - cursorS;
-        if (!settled || !toBlame || lagS <= MAX_LAG_S) {
+        boolean machineFails = worker != null && worker.stuck().stream().anyMatch(WorkerReport.Stuck::isOfTheMachine);
+        if (!settled || !toBlame || machineFails || lagS <= MAX_LAG_S) {
             return Optional.empty();
         }
         return lasted("behind " + place + ready, lagS, nowMs) < (ready ? BEHIND_FOR_MS : UNREADY_FOR_MS)

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** What replicas say keeps failing, in few enough lines for a status. */
+/** What nodes and their replicas say keeps failing, in few enough lines for a status. */
 final class ReplicaWarnings {
     private static final int MOST_LINES = 20;
 
@@ -19,6 +19,7 @@ final class ReplicaWarnings {
         Set<String> lost = new TreeSet<>();
         List<String> troubles = new ArrayList<>();
         for (Heartbeat beat : beats) {
+            beat.failures().forEach(failure -> troubles.add(beat.member().name() + " " + failure + "."));
             Map<String, List<String>> groupsByTrouble = new TreeMap<>();
             for (ReplicaStatus replica : beat.replicas()) {
                 String group = replica.group().toString();
@@ -41,8 +42,7 @@ final class ReplicaWarnings {
         }
         warnings.addAll(troubles.subList(0, Math.min(MOST_LINES, troubles.size())));
         if (troubles.size() > MOST_LINES) {
-            warnings.add(
-                    "Replicas have %d more troubles; see the nodes' logs.".formatted(troubles.size() - MOST_LINES));
+            warnings.add("Nodes have %d more troubles; see the nodes' logs.".formatted(troubles.size() - MOST_LINES));
         }
         return warnings;
     }

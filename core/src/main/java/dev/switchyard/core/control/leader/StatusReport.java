@@ -243,7 +243,9 @@ public record StatusReport(
                                 lane.role(),
                                 node.beat().member().name(),
                                 event,
-                                fix(lane.version()))));
+                                event.isOfTheMachine()
+                                        ? "make room in that folder, or drain the node"
+                                        : fix(lane.version()))));
             }
         }
         return stuck;

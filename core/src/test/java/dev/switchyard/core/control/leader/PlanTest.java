@@ -156,6 +156,27 @@ class PlanTest {
     }
 
     @Test
+    void aFullTemporaryFolderHoldsThePlanAndIsNotBlamedOnTheCandidate() {
+        startAndReach(25);
+        WorkerReport.Stuck full =
+                WorkerReport.Stuck.withoutEvent(3, Instant.EPOCH, WorkerReport.Stuck.NO_SCRATCH + "/tmp: no space");
+        rig.worker = (node, ok) -> ok.lane().equals(Lane.owner("v2"))
+                ? new WorkerReport(ok.lane(), ok.build(), true, null, 0, List.of(full), 0)
+                : ok;
+        rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS());
+        rig.run(120);
+        assertThat(rig.ramp().phase()).isEqualTo(Phase.RAMPING);
+        assertThat(rig.ramp().percent()).isEqualTo(25);
+        assertThat(rig.status().stuck())
+                .isNotEmpty()
+                .allMatch(stuck -> stuck.fix().startsWith("make room"));
+
+        rig.worker = (node, ok) -> ok;
+        rig.frozenAtS.clear();
+        rig.runUntil(() -> rig.ramp().phase() == Phase.COMPLETE);
+    }
+
+    @Test
     void crashesCountOnlyIfTheBaseOnThatNodeDoesNotShareThem() {
         startAndReach(1);
         rig.worker = (node, ok) -> new WorkerReport(ok.lane(), ok.build(), true, null, 3, List.of(), 0);

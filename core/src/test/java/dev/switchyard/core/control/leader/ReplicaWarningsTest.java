@@ -23,6 +23,15 @@ class ReplicaWarningsTest {
                                 .isEqualTo("The replica of partition-0, partition-1 on n1 takes no entries."));
     }
 
+    @Test
+    void whatANodeKeepsRetryingIsInTheStatus() {
+        Rig rig = new Rig();
+        rig.failures.put("n1", List.of("cannot read a backfill of log 2: EIO"));
+        rig.run(2);
+
+        assertThat(rig.status().warnings()).containsExactly("n1 cannot read a backfill of log 2: EIO.");
+    }
+
     private static ReplicaStatus replica(int log, boolean lost, String... troubles) {
         return new ReplicaStatus(
                 GroupId.partition(log), false, null, 1, 0, List.of(), List.of(), false, false, lost, List.of(troubles));

@@ -75,6 +75,7 @@ final class Rig {
 
     final Set<String> warmingUp = new HashSet<>();
     final Map<String, List<String>> awaitsRefusalsOf = new HashMap<>();
+    final Map<String, List<String>> failures = new HashMap<>();
     final Set<String> behindInLedger = new HashSet<>();
     /** By node, a group that invited it and gave the move up. */
     final Map<String, GroupId> strays = new HashMap<>();
@@ -290,6 +291,7 @@ final class Rig {
                                 strain(name),
                                 warmingUp.contains(name),
                                 List.of(),
+                                failures.getOrDefault(name, List.of()),
                                 awaitsRefusalsOf.getOrDefault(name, List.of()),
                                 witness.timeMs(nowMs),
                                 !unsynchronized.contains(name),
