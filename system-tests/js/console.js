@@ -81,6 +81,19 @@ async function checkStaleDialog() {
   await sees("#ramp", "Set by hand");
 }
 
+/** The plan is paused. A "Resume" that is held up on its way must not undo a later pause. */
+async function checkDelayedCommand() {
+  await page.route("**/v1/commands*", async (route) => {
+    await command({ command: "resume" });
+    await command({ command: "pause" });
+    await route.continue();
+  }, { times: 1 });
+  const reply = page.waitForResponse("**/v1/commands*");
+  await press("main", "Resume");
+  assert.equal((await reply).status(), 409);
+  await sees("#ramp", "Paused");
+}
+
 try {
   await page.goto(url);
   await page.fill("#token", "wrong");
@@ -118,6 +131,7 @@ try {
   await isEmpty("#command-result");
   await press("main", "Pause");
   await sees("#ramp", "Paused");
+  await checkDelayedCommand();
   await press("main", "Resume");
   await sees("#ramp", "Ramping");
   await press("main", "Roll back");

@@ -19,9 +19,11 @@ export function takeTokenFromAddress() {
 
 export const get = (path) => call(path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
 
-export function command(name, fields) {
+/** With the revision, a command that the network holds up cannot land after a later one. */
+export async function command(name, fields) {
+  const { revision } = await get("v1/status?partial=true");
   const body = JSON.stringify({ command: name, ...fields });
-  return call("v1/commands", { method: "POST", body, signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS) });
+  return call(`v1/commands?revision=${revision}`, { method: "POST", body, signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS) });
 }
 
 /** An error has the HTTP `status` if the node answered. */
