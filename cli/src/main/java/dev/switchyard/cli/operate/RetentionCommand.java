@@ -1,6 +1,7 @@
 package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.Lifespan;
 import dev.switchyard.cli.Table;
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.Outcome;
@@ -19,7 +20,11 @@ import picocli.CommandLine.Option;
 public final class RetentionCommand extends ClusterCommand {
     private static final String FOR_EVER = "forever";
 
-    @Option(names = "--log", paramLabel = "TIME", description = "How long accepted events are kept for audits.")
+    @Option(
+            names = "--log",
+            converter = Lifespan.class,
+            paramLabel = "TIME",
+            description = "How long accepted events are kept for audits.")
     private @Nullable Duration log;
 
     @Option(
@@ -30,6 +35,7 @@ public final class RetentionCommand extends ClusterCommand {
 
     @Option(
             names = "--remember",
+            converter = Lifespan.class,
             paramLabel = "TIME",
             description = "How long identities are remembered, as room allows. Never less than lateness.")
     private @Nullable Duration remember;
@@ -65,13 +71,9 @@ public final class RetentionCommand extends ClusterCommand {
         if (time.equalsIgnoreCase(FOR_EVER)) {
             return 0;
         }
-        // Windows this large are kept for months far more often than for minutes, and a wrong guess deletes them.
-        if (size.toMinutes() > 0 && time.strip().matches("[1-9]\\d{0,8}[mM]")) {
-            long count = Long.parseLong(time.strip().replaceAll("\\D", ""));
-            throw Failure.wrongCall(
-                    "'%s' could mean months or minutes; write %dd or %ds".formatted(time, 31 * count, 60 * count));
-        }
         try {
+            // Windows of a minute or more are kept for months far more often than for minutes.
+            Lifespan.parse(time, size.toMinutes() > 0 ? Long.MAX_VALUE : 0);
             long seconds = Durations.parseSeconds(time);
             if (seconds == 0) {
                 throw Failure.wrongCall("keep windows for at least 1s, or " + FOR_EVER);

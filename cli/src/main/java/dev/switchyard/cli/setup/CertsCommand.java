@@ -1,6 +1,7 @@
 package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.Lifespan;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Table;
@@ -41,7 +42,11 @@ public final class CertsCommand implements Subcommand {
             description = "Further names that clients use for these nodes, such as a load balancer's.")
     private List<String> furtherHosts = new ArrayList<>();
 
-    @Option(names = "--valid", paramLabel = "TIME", description = "A node certificate's lifetime. Default: 825d.")
+    @Option(
+            names = "--valid",
+            converter = Lifespan.class,
+            paramLabel = "TIME",
+            description = "A node certificate's lifetime. Default: 825d.")
     private Duration lifetime = Certificates.NODE_LIFETIME;
 
     @Option(

@@ -1,6 +1,7 @@
 package dev.switchyard.cli.setup;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.Lifespan;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
 import java.time.Duration;
@@ -59,12 +60,14 @@ public final class SettingsOptions {
 
     @Option(
             names = "--retain-log",
+            converter = Lifespan.class,
             paramLabel = "TIME",
             description = "How long events are kept for audits. Default: twice the largest window, plus lateness.")
     private @Nullable Duration retainLog;
 
     @Option(
             names = "--remember",
+            converter = Lifespan.class,
             paramLabel = "TIME",
             description = "How long identities are remembered, as room allows. Default: 24h.")
     private @Nullable Duration remember;

@@ -12,7 +12,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionCommandTest {
     @ParameterizedTest
-    @ValueSource(strings = {"--window=1h=6M", "--window=1m=6m", "--window=10s=1M", "--log=1M", "--remember=2M"})
+    @ValueSource(
+            strings = {
+                "--window=1h=6M",
+                "--window=1m=6m",
+                "--window=10s=1M",
+                "--log=1M",
+                "--remember=2M",
+                "--log=3m",
+                "--remember=12m"
+            })
     void aTimeThatCouldMeanMonthsIsAWrongCall(String option, @TempDir Path dir) {
         StringWriter said = new StringWriter();
         PrintWriter out = new PrintWriter(said);

@@ -1,0 +1,31 @@
+package dev.switchyard.cli;
+
+import dev.switchyard.protocol.Durations;
+import java.time.Duration;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Reads how long something is kept. There a person may mean months by {@code 6m}, and a wrong guess cannot be undone. */
+public final class Lifespan implements ITypeConverter<Duration> {
+    private static final int USUAL_MONTHS = 24;
+
+    @Override
+    public Duration convert(String text) {
+        try {
+            return parse(text, USUAL_MONTHS);
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
+
+    /** @param mostMonths a count of {@code m} up to this is refused */
+    public static Duration parse(String text, long mostMonths) {
+        Duration time = Durations.parse(text);
+        long count = time.toMinutes();
+        if (text.strip().equals(count + "m") && count > 0 && count <= mostMonths) {
+            throw new IllegalArgumentException(
+                    "'%s' could mean months or minutes; write %dd or %ds".formatted(text, 31 * count, 60 * count));
+        }
+        return time;
+    }
+}
