@@ -38,4 +38,4 @@ no longer commits before it sends.
 | Losing 5 records made the source read 1,000 again | `LogTruncationException` is an `OffsetOutOfRangeException`, and was handled as retention. | Seek to the end: loses records written over the truncated ones. | Seek to the divergence that Kafka reports. Without one, read all again, which is now only slow. |
 | A compressed backlog of 20 KB events exhausted the heap | Fetch limits count compressed bytes, and `max.poll.records` counts records: 20,000 of them are 400 MB. | A low `max.poll.records` must suit 1 MB records, and would cost a poll for every few small ones. Seeking back throws the fetch away. Neither was built. | The deserializer throws once a poll holds enough. The consumer then returns what it has and keeps its place. `KafkaRecoveryTest` reads 400 MB with a heap of 128 MB. |
 
-The last limit does not see records without a value, since Kafka calls no deserializer for them.
+The last limit does not see records without a value, since Kafka calls no deserializer for them. [Their number is bounded instead](bugs/K21-kafka-records-without-value.md).

@@ -57,7 +57,7 @@ public record KafkaSettings(
                 "allow.auto.create.topics",
                 "false",
                 "max.poll.records",
-                "20000",
+                "" + PollLimit.MOST_RECORDS,
                 "max.partition.fetch.bytes",
                 "" + (4 << 20),
                 "fetch.max.bytes",

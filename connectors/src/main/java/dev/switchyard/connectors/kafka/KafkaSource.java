@@ -129,7 +129,7 @@ public final class KafkaSource {
                 topics.makeDeadLetters(); // If it was deleted, the producer waits for it for ever.
             }
         });
-        bookmarks.writeIfDue(offsets::settled);
+        bookmarks.writeIfDue(offsets.settled());
         // While the coordinator is away, records may still come. They get as long as the wait for it took.
         checkedNs = System.nanoTime() + (done ? 0 : System.nanoTime() - beganNs);
     }

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * For the poll loop's thread.
  */
 final class PollLimit extends ByteArrayDeserializer {
+    /**
+     * Kafka calls no deserializer for a record without a value, so only their number bounds those. This many fit in a twelfth of
+     * the heap at 64 KiB each, the size that CloudEvents asks senders to keep to.
+     */
+    static final long MOST_RECORDS = Math.min(20_000, Runtime.getRuntime().maxMemory() / 12 / (64 << 10));
+
     /** About what a record, or a header, holds on the heap beside its bytes. */
     private static final int OVERHEAD_BYTES = 200;
 

@@ -173,6 +173,29 @@ class KafkaRecoveryTest {
     }
 
     @Test
+    void recordsThatCountedBeforeAKillAreNoGapOnceOffsetsAndRecordsHaveExpired() throws Exception {
+        broker.createTopic("killed", 1, Map.of());
+        Process first = source("killed", "session.timeout.ms=6000");
+        TestCluster.await("the source reads", () -> broker.committed("killed").size() == 1);
+        produce("killed", 0, 50);
+        TestCluster.await("every record is settled", () -> broker.settled("killed") == 50);
+        Thread.sleep(10_000); // A quiet topic. The kill does not wait for a bookmark, as a real one would not.
+        first.destroyForcibly().waitFor();
+        TestCluster.await("the group is empty", () -> broker.readers("killed") == 0);
+
+        broker.admin().deleteConsumerGroups(List.of("killed")).all().get();
+        broker.admin()
+                .deleteRecords(Map.of(new TopicPartition("killed", 0), RecordsToDelete.beforeOffset(50)))
+                .all()
+                .get();
+        produce("killed", 0, 1);
+        Process second = source("killed", "");
+        TestCluster.await("it stops or goes on", () -> !second.isAlive() || broker.settled("killed") == 51);
+
+        assertThat(stop(second)).contains("1 accepted, 0 duplicate");
+    }
+
+    @Test
     void withoutBookmarksAGroupStartsUnlessThatCouldPassOverRecords() throws Exception {
         String noRoomForTheirName = "--dead-letters=" + "d".repeat(245);
         broker.createTopic("bare", 1, Map.of());
@@ -203,6 +226,31 @@ class KafkaRecoveryTest {
 
         assertThat(stop(source)).contains("20,000 accepted, 0 duplicate").doesNotContain("ERROR");
         assertThat(Events.totals(CLUSTER, "packed", time)).containsExactly("calls 20000 20000");
+    }
+
+    @Test
+    void aCompressedBacklogOfRecordsWithoutValuesIsCounted() throws Exception {
+        broker.createTopic("headers", 2, Map.of());
+        try (var producer = broker.producer(Map.of("compression.type", "zstd", "batch.size", 500_000))) {
+            for (int id = 0; id < 20_000; id++) {
+                ProducerRecord<byte[], byte[]> record = new ProducerRecord<>("headers", id % 2, null, null);
+                Map.of(
+                                "ce_specversion", "1.0",
+                                "ce_source", "test",
+                                "ce_subject", "headers",
+                                "ce_type", "calls",
+                                "ce_id", "" + id,
+                                "ce_time", time.toString(),
+                                "note", "x".repeat(20_000))
+                        .forEach((name, text) -> record.headers().add(name, text.getBytes(UTF_8)));
+                producer.send(record);
+            }
+        }
+
+        Process source = source("headers", "");
+        TestCluster.await("every record is settled", () -> !source.isAlive() || broker.settled("headers") == 20_000);
+
+        assertThat(stop(source)).contains("20,000 accepted, 0 duplicate").doesNotContain("ERROR");
     }
 
     private void produce(String topic, int partition, int count) {
