@@ -63,10 +63,7 @@ class FenceTest {
         tickThrough(1);
         adjust(new AdjustmentSlice.Basis(0, 5, 5), WINDOW);
         adjust(new AdjustmentSlice.Basis(0, 6, 6), new Window(2, WINDOW.startS() - 100));
-        LedgerOrder hold =
-                LedgerOrder.hold("v1", timeline.timeS(), "v1-b1", null, 0L, new LedgerOrder.Reach(0, 0, true, 0, null));
-        give(hold);
-        give(hold.replacement(timeline.timeS(), Map.of("v1", timeline.timeS())));
+        recompute();
 
         List<StaleBackfills.Stale> stale = ledger.reads().staleBackfills();
         assertThat(stale).extracting(StaleBackfills.Stale::window).containsExactly(WINDOW);
@@ -75,6 +72,30 @@ class FenceTest {
         assertThat(ledger.reads().staleBackfills()).isEqualTo(stale);
         offer(List.of(stale.get(0).mended(Map.of("v1", "v1-b1"))));
         assertThat(ledger.reads().staleBackfills()).isEmpty();
+    }
+
+    @Test
+    void itAlsoListsThoseOfWhichTheOldBuildMadeNoRow() {
+        tickThrough(1);
+        List<AdjustmentBlock> dropped = List.of(
+                AdjustmentBlock.empty(WINDOW, 7, "v1"),
+                AdjustmentBlock.empty(WINDOW, 8, "other"),
+                AdjustmentBlock.empty(new Window(2, WINDOW.startS() - 100), 9, "v1"));
+        offer(AdjustmentSlice.cut(new AdjustmentSlice.Basis(0, 5, 5), 1, dropped, Bytes.EMPTY, 1000));
+        recompute();
+
+        assertThat(ledger.reads().adjustments().newest()).isZero();
+        assertThat(ledger.reads().staleBackfills()).singleElement().satisfies(stale -> {
+            assertThat(stale.window()).isEqualTo(WINDOW);
+            assertThat(stale.buckets().stream()).containsExactly(7);
+        });
+    }
+
+    private void recompute() {
+        LedgerOrder hold =
+                LedgerOrder.hold("v1", timeline.timeS(), "v1-b1", null, 0L, new LedgerOrder.Reach(0, 0, true, 0, null));
+        give(hold);
+        give(hold.replacement(timeline.timeS(), Map.of("v1", timeline.timeS())));
     }
 
     private void adjustBothWays(String build) {

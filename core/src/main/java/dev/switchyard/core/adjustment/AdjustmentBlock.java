@@ -61,6 +61,11 @@ public record AdjustmentBlock(
                 .toList();
     }
 
+    /** Says that the version made no row of some backfilled events. It gets no position, and readers never see it. */
+    public static AdjustmentBlock empty(Window window, int bucket, String version) {
+        return of(window, bucket, false, version, Bytes.EMPTY, Bytes.EMPTY);
+    }
+
     /** What turns the adjusted rows into those that were computed again. None if they are equal. */
     public static List<AdjustmentBlock> restated(Window window, String version, RowTable adjusted, RowTable again) {
         return restated(window, version, RowDifference.between(adjusted, again), again);

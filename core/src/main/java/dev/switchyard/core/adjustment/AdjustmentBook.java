@@ -36,7 +36,9 @@ public final class AdjustmentBook {
             return;
         }
         for (AdjustmentBlock block : new Decoder(list).getList(AdjustmentBlock::read)) {
-            if (!restating || !isOvertaken(block, basis.from())) {
+            if (block.size() == 0) {
+                new StaleBackfills(store).noteDropped(block);
+            } else if (!restating || !isOvertaken(block, basis.from())) {
                 put(block.numbered(Math.max(newest, leastPosition) + 1, timeS));
             }
         }

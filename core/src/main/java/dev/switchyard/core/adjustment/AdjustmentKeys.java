@@ -38,6 +38,21 @@ final class AdjustmentKeys {
         return key('W', window.sizeS(), bucket, window.startS(), lastPosition);
     }
 
+    /** Holds an {@linkplain AdjustmentBlock#empty empty block}. */
+    static byte[] dropped(Window window, int bucket, String version) {
+        return new Encoder()
+                .putRaw(Bytes.of(droppedFrom(window)))
+                .putVarint(bucket)
+                .putString(version)
+                .bytes()
+                .copy();
+    }
+
+    /** Comes before that window's, and after those of earlier windows of its size. */
+    static byte[] droppedFrom(Window window) {
+        return key('E', window.sizeS(), window.startS());
+    }
+
     /** Holds a {@link RestatedSpan}. */
     static byte[] restated(long fromS, long untilS) {
         return key('R', fromS, untilS);

@@ -67,22 +67,33 @@ public record StaleBackfills(SortedStore store) {
         });
     }
 
-    /** The version's own buckets in which it has made adjustments, for each window that may be unsealed. */
-    private static Map<Window, BitSet> touchedBy(
-            LedgerOrder order, AdjustmentView view, Routing routing, Settings settings) {
+    /** Another build may make rows of those events. */
+    void noteDropped(AdjustmentBlock empty) {
+        store.put(
+                AdjustmentKeys.dropped(empty.window(), empty.bucket(), empty.version()),
+                empty.write(new Encoder()).bytes());
+    }
+
+    /** The version's own buckets in which it has computed backfills, for each window that may be unsealed. */
+    private Map<Window, BitSet> touchedBy(LedgerOrder order, AdjustmentView view, Routing routing, Settings settings) {
         long sealedS = order.sealedS().values().stream().min(Long::compare).orElse(0L);
         Map<Window, BitSet> touched = new TreeMap<>();
+        Predicate<AdjustmentBlock> note = block -> {
+            String owner = routing.at(block.window().startS()).owner(block.bucket());
+            if (block.version().equals(owner) && owner.equals(order.version())) {
+                touched.computeIfAbsent(block.window(), added -> new BitSet()).set(block.bucket());
+            }
+            return true;
+        };
         for (long sizeS : settings.windowsS()) {
             Window first = Window.containing(sizeS, sealedS - settings.latenessS() - settings.graceS());
-            BucketSet.ALL.stream()
-                    .forEach(bucket -> view.visit(first, 0, order.atS() + 1, bucket, block -> {
-                        String owner = routing.at(block.window().startS()).owner(bucket);
-                        if (block.version().equals(owner) && owner.equals(order.version())) {
-                            touched.computeIfAbsent(block.window(), added -> new BitSet())
-                                    .set(bucket);
-                        }
-                        return true;
-                    }));
+            BucketSet.ALL.stream().forEach(bucket -> view.visit(first, 0, order.atS() + 1, bucket, note));
+            if (first.startS() <= order.atS()) {
+                store.scan(
+                        AdjustmentKeys.droppedFrom(first),
+                        AdjustmentKeys.droppedFrom(new Window(sizeS, order.atS() + 1)),
+                        stored -> note.test(AdjustmentBlock.read(new Decoder(stored))));
+            }
         }
         return touched;
     }

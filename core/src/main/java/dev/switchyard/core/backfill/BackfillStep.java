@@ -53,6 +53,7 @@ final class BackfillStep {
     private final List<EventBlock> blocks;
     private final EventRange events;
     private final BackfillStanding standing;
+    private final Map<Window, BitSet> touched;
     private final Map<String, String> builds = new TreeMap<>();
     private final Map<Owned, Billing> billings = new LinkedHashMap<>();
     private final Map<Part, Map<Window, RowTable>> rows = new LinkedHashMap<>();
@@ -76,7 +77,7 @@ final class BackfillStep {
         this.settings = settings;
         this.blocks = blocks;
         newestEpoch = routing.newestNumber();
-        Map<Window, BitSet> touched = touched();
+        touched = touched();
         this.routing = neededOf(routing, touched.keySet());
         touched.forEach((window, buckets) -> routing.at(window.startS())
                 .owners()
@@ -179,8 +180,23 @@ final class BackfillStep {
     /** Once every part has been added. */
     List<AdjustmentBlock> finish() {
         List<AdjustmentBlock> result = new ArrayList<>();
-        billings.forEach((owned, billing) -> result.addAll(adjustmentsOf(owned, billing)));
+        billings.forEach((owned, billing) -> {
+            List<AdjustmentBlock> made = adjustmentsOf(owned, billing);
+            result.addAll(made);
+            result.addAll(dropped(owned, billing.biller, made));
+        });
         return result;
+    }
+
+    /** A recompute must also find the backfills of which the biller made nothing. */
+    private List<AdjustmentBlock> dropped(Owned owned, String biller, List<AdjustmentBlock> made) {
+        BucketSet billed = BucketSet.of(
+                made.stream().filter(block -> block.version().equals(biller)).mapToInt(AdjustmentBlock::bucket));
+        BucketSet own = routing.at(owned.window.startS()).buckets(Lane.owner(owned.owner));
+        return Objects.requireNonNull(touched.get(owned.window)).stream()
+                .filter(bucket -> own.contains(bucket) && !billed.contains(bucket))
+                .mapToObj(bucket -> AdjustmentBlock.empty(owned.window, bucket, biller))
+                .toList();
     }
 
     /** After {@link #finish}: a {@link Breach} if some owner's rows gave way to its base's, or else nothing. */
