@@ -130,6 +130,33 @@ class GuardingTest {
     }
 
     @Test
+    void anOldGuardsRepairAfterBothWerePatchedSealsOneBuildsRows() {
+        completePlan(0);
+        script.order(new Command.Rollback());
+        script.order(new Command.Patch("v1", null, Map.of("scale", "10"), null, true));
+        script.order(new Command.Patch("v2", null, Map.of("scale", "100"), null));
+        sendAt(5400, "calls", "e");
+
+        assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 4010");
+        assertThat(config().builds().get("v2").settings()).containsEntry("scale", "100");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void anOldGuardsRepairFollowsAPatchOfTheBaseThoughNothingDiffersAfterIt(boolean underWay) {
+        completePlan(0);
+        script.until(3900);
+        script.order(new Command.Rollback());
+        script.order(new Command.Patch("v2", null, Map.of("scale", "10"), null, true));
+        script.await(() -> script.simulation.referee.decisions.state().trail(Long.MAX_VALUE, 9).stream()
+                .anyMatch(entry -> entry.detail().contains(underWay ? "keeps its build" : "now have v1's rows")));
+        script.order(new Command.Patch("v1", null, Map.of("scale", "10"), null, true));
+        sendAt(5400, "calls", "e");
+
+        assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 4010");
+    }
+
+    @Test
     void theBaseCannotRetireUntilTheLastGuardedWindowHasSealed() {
         completePlan(0);
         script.until(HOUR_SEALS_S - 10);

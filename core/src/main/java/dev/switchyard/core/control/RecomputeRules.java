@@ -6,24 +6,12 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a version's unsealed windows right: the guard's repair, {@code --recompute} by hand, and the waiver. */
 final class RecomputeRules {
     private final ControlState state;
     private final String actor;
-
-    /**
-     * A recompute that has been checked, and can begin.
-     *
-     * @param needed whether the version has any unsealed window
-     * @param gap which windows must stay as they are, if any
-     */
-    private record Scope(
-            boolean needed,
-            @Nullable Long replayAfterS,
-            @Nullable String gap) {}
 
     RecomputeRules(ControlState state, String actor) {
         this.state = state;
@@ -42,6 +30,12 @@ final class RecomputeRules {
         boolean needsWholeLog =
                 supersedes != 0 && !Objects.equals(like, orderOf(supersedes).like());
         Scope scope = checkedScope(version, needsWholeLog ? null : like, order);
+        Map<String, Long> sealedS = Objects.requireNonNull(order.sealedS());
+        for (GuardTerms terms : recomputes().activeGuards(sealedS)) {
+            if (state.isUpgraded() && terms.base().equals(version) && !versions.changesNothing(patch)) {
+                refuseGap(Scope.futureGap(state, terms, sealedS));
+            }
+        }
         Outcome patched = versions.patch(patch);
         if (state.isUpgraded()
                 && scope.replayAfterS() == null
@@ -78,8 +72,8 @@ final class RecomputeRules {
             new RampRules(state, actor).rollback(repair.reason());
         } else {
             state.note(actor, "repair", repair.reason(), null);
-            if (state.isUpgraded() && hasMovedOn(terms)) {
-                repairOnly(terms);
+            if (state.isUpgraded() && (hasMovedOn(terms) || recomputes().hasCopiesOfOlderBuild(terms, state.config))) {
+                repairOnly(terms, repair.sealedS());
                 return;
             }
         }
@@ -99,27 +93,36 @@ final class RecomputeRules {
         boolean adopted = known.ordersAfter(terms.number(), LedgerOrder.Kind.HOLD, candidate.name()).stream()
                 .anyMatch(hold -> terms.base().equals(hold.like())
                         && hold.build().equals(candidate.build().id())
-                        && (hold.reach() == null || hold.reach().onlyGuard() == 0));
+                        && !hold.repairsOnly());
         return candidate.trial() != null
                 || (!runsCodeOf(terms.base(), candidate.build())
                         && ((rebuilt && !adopted) || known.isRampedAgain(terms)));
     }
 
-    private void repairOnly(GuardTerms terms) {
+    /** The base's present build computes the guard's rows again, if an older one may have made some of them. */
+    private void repairOnly(GuardTerms terms, Map<String, Long> sealedS) {
         String version = terms.candidate();
         String build = VersionRules.deployed(state.config, version).build().id();
-        var reach = new LedgerOrder.Reach(
-                0,
-                terms.number(),
-                false,
-                0,
-                VersionRules.deployed(state.config, terms.base()).build().id());
-        long epoch = give(LedgerOrder.hold(version, state.timeS(), build, terms.base(), null, reach));
+        String model = VersionRules.deployed(state.config, terms.base()).build().id();
+        fence(terms.base(), model);
+        Recomputes known = recomputes();
+        long likeSinceS = likeSinceS(terms.base());
+        var reach = new LedgerOrder.Reach(likeSinceS, terms.number(), false, 0, model);
+        // A window that still gets events is repaired again and again, and one replay is enough.
+        LedgerOrder last = known.lastOrder(version);
+        boolean replayed = last != null && last.kind() == LedgerOrder.Kind.REPLACE && reach.equals(last.reach());
+        Scope scope = Scope.of(
+                state,
+                version,
+                sealedS,
+                window -> !replayed && known.isGuardedBy(terms, window) && window.startS() <= likeSinceS);
+        long epoch = give(LedgerOrder.hold(version, state.timeS(), build, terms.base(), scope.replayAfterS(), reach));
+        String gap = scope.gap() == null ? "" : "; its older builds' too, unless the log has them: " + scope.gap();
         state.note(
                 actor,
                 "recompute",
-                "%s keeps its build, and its windows of the earlier ramp take %s's rows"
-                        .formatted(version, terms.base()),
+                "%s keeps its build, and its windows of the earlier ramp take %s's rows%s"
+                        .formatted(version, terms.base(), gap),
                 epoch);
     }
 
@@ -140,6 +143,12 @@ final class RecomputeRules {
         if (hold == null) {
             return;
         }
+        for (GuardTerms terms : recomputes().guards()) {
+            if (hold.repairsOnly() && hold.follows(terms) && recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
+                repairOnly(terms, replace.sealedS());
+                return;
+            }
+        }
         if (hasLostItsModel(hold)) {
             Scope scope = scope(hold.version(), null, replace.sealedS());
             if (scope.needed() && scope.gap() == null) {
@@ -147,7 +156,7 @@ final class RecomputeRules {
                 return;
             }
         }
-        if (hold.reach() != null && hold.reach().onlyGuard() == 0 && hold.replayAfterS() == null) {
+        if (hold.reach() != null && !hold.repairsOnly() && hold.replayAfterS() == null) {
             // It needed no replay then, but unguarded windows may have opened since, under the old build.
             Scope scope = scope(hold.version(), hold.like(), replace.sealedS());
             if (scope.replayAfterS() != null) {
@@ -156,7 +165,7 @@ final class RecomputeRules {
             }
         }
         long epoch = give(hold.replacement(state.timeS(), replace.sealedS()));
-        String detail = hold.reach() != null && hold.reach().onlyGuard() != 0
+        String detail = hold.repairsOnly()
                 ? "%s's windows of the earlier ramp now have %s's rows".formatted(hold.version(), hold.like())
                 : "%s's unsealed windows now have the rows of build %s".formatted(hold.version(), hold.build());
         state.note(actor, "recomputed", detail, epoch);
@@ -170,7 +179,7 @@ final class RecomputeRules {
         return like != null
                 && own != null
                 && hold.reach() != null
-                && hold.reach().onlyGuard() == 0
+                && !hold.repairsOnly()
                 && recomputes().guards().stream().anyMatch(hold::follows)
                 && (!runsCodeOf(like, own)
                         || state.unfenced().contains(like)
@@ -286,31 +295,21 @@ final class RecomputeRules {
             throw Refusal.because("the ledger does not answer, so its unsealed windows are unknown; try again");
         }
         Scope scope = scope(version, like, sealedS);
-        Refusal.ifAny(
-                scope.gap() == null
-                        ? null
-                        : "cannot recompute: " + scope.gap()
-                                + "; keep more of it with: switchyard retention --log TIME");
+        refuseGap(scope.gap());
         return scope;
+    }
+
+    private static void refuseGap(@Nullable String gap) {
+        Refusal.ifAny(
+                gap == null
+                        ? null
+                        : "cannot recompute: " + gap + "; keep more of it with: switchyard retention --log TIME");
     }
 
     private Scope scope(String version, @Nullable String like, Map<String, Long> sealedS) {
         Recomputes known = recomputes();
         long likeSinceS = likeSinceS(like);
-        OptionalLong firstS =
-                known.firstUnsealedS(version, sealedS, window -> !known.hasRowsOf(like, likeSinceS, version, window));
-        if (firstS.isEmpty()) {
-            return new Scope(known.firstUnsealedS(version, sealedS, any -> true).isPresent(), null, null);
-        }
-        long afterS = state.timeline.tickBeforeS(firstS.getAsLong());
-        long keptS = state.logKeptAfterS();
-        long trimmedS = state.timeline.tickBeforeS(keptS + 1) == 0 ? 0 : state.timeline.tickFromS(keptS);
-        if (afterS >= trimmedS) {
-            return new Scope(true, afterS, null);
-        }
-        String gap = "%s has unsealed windows from %s, and the log is kept only from %s"
-                .formatted(version, Words.time(firstS.getAsLong()), Words.time(trimmedS));
-        return new Scope(true, trimmedS < state.timeS() ? trimmedS : null, gap);
+        return Scope.of(state, version, sealedS, window -> !known.hasRowsOf(like, likeSinceS, version, window));
     }
 
     /** When the model's older builds last could commit, or now if they still can. */

@@ -7,6 +7,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
@@ -111,6 +112,23 @@ public record Recomputes(Timeline timeline, Settings settings) {
                         order != null && order.kind() == kind && order.version().equals(version))
                 .map(Objects::requireNonNull)
                 .toList();
+    }
+
+    /** Whether the guard's last repair only copied rows, and its base has been patched since. */
+    public boolean hasCopiesOfOlderBuild(GuardTerms terms, Config config) {
+        Build running = config.builds().get(terms.base());
+        return running != null
+                && ordersAfter(terms.number(), LedgerOrder.Kind.HOLD, terms.candidate()).stream()
+                        .filter(hold -> hold.follows(terms))
+                        .reduce((older, newer) -> newer)
+                        .filter(hold ->
+                                hold.repairsOnly() && !hold.credited().build().equals(running.id()))
+                        .isPresent();
+    }
+
+    boolean isGuardedBy(GuardTerms terms, Window window) {
+        GuardTerms guard = timeline.routing().guardOf(window.startS());
+        return guard != null && guard.number() == terms.number();
     }
 
     /** The tick of the version's last fence; 0 if it has none. */

@@ -52,7 +52,7 @@ public final class LaneFeeders {
 
     /** A new leader starts these after its owners, whose windows are late already. A shadow that waited would look slow. */
     private static boolean onlyDelaysSealing(Lane lane) {
-        return lane.role() == Lane.Role.GUARD || lane.role() == Lane.Role.REPLAY;
+        return lane.shadow() && lane.role() != Lane.Role.SHADOW;
     }
 
     /** The partition's state has just applied the entry. */

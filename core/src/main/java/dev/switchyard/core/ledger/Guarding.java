@@ -65,7 +65,7 @@ final class Guarding {
                 replacements.add(window, commit, rows);
             }
             case GUARD -> guarded.add(window, commit, rows);
-            case REPLAY -> replacements.add(window, commit, rows);
+            case REPLAY, GUARD_REPLAY -> replacements.addReplayed(window, commit, rows);
             case SHADOW, CLEARANCE -> {}
         }
     }

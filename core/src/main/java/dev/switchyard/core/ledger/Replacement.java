@@ -25,6 +25,7 @@ final class Replacement {
     /** Whether this group has put its rows in place. */
     boolean done;
 
+    private final Lane replayLane;
     private final RowSpace space;
     private final Map<Window, SpillTable> replayed = new TreeMap<>();
     /** What the owner has since added to windows that had not closed, where it cannot be told from the old rows. */
@@ -34,6 +35,7 @@ final class Replacement {
         this.number = number;
         this.order = order;
         this.space = space;
+        replayLane = order.replayLane(number);
     }
 
     boolean isOrdered() {
@@ -41,7 +43,7 @@ final class Replacement {
     }
 
     Lane replayLane() {
-        return new Lane(order.version(), Lane.Role.REPLAY, number);
+        return replayLane;
     }
 
     /** Whether the replay sees all of the window's events. */

@@ -164,18 +164,22 @@ final class Replacements {
                         (one, other) -> Build.isOlder(one, other) ? other : one));
     }
 
-    /** Takes an owner's or a replay's rows. */
+    /** Takes an owner's rows. */
     void add(Window window, Commit commit, Share rows) {
         Replacement replacement = underWay.get(commit.lane().version());
-        if (replacement == null || replacement.done) {
-            return;
-        }
-        if (commit.lane().role() == Lane.Role.REPLAY) {
-            if (replacement.replays(window) && !replacement.isLater(commit)) {
-                replacement.addReplayed(window, rows);
-            }
-        } else if (replacement.isLater(commit) && commit.fromS() < settings.closesAtS(window)) {
+        if (replacement != null
+                && !replacement.done
+                && replacement.isLater(commit)
+                && commit.fromS() < settings.closesAtS(window)) {
             replacement.addLater(window, rows);
+        }
+    }
+
+    void addReplayed(Window window, Commit commit, Share rows) {
+        for (Replacement each : underWay.values()) {
+            if (each.replayLane().equals(commit.lane()) && !each.done && each.replays(window) && !each.isLater(commit)) {
+                each.addReplayed(window, rows);
+            }
         }
     }
 
@@ -240,7 +244,7 @@ final class Replacements {
             }
             rows = space.copyOf(guard.baseRows());
             guard.replaced(order.atS(), null);
-        } else if (replacement.replays(window)) {
+        } else if (replacement.replays(window) && !order.repairsOnly()) {
             rows = replacement.takeReplayed(window);
             if (guard != null && guarded.isCleared(guard) && !guard.allows(rows.rows())) {
                 rows.discard(); // The root may seal it on the strength of the old rows, which were right.

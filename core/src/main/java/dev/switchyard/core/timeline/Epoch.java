@@ -52,6 +52,8 @@ public record Epoch(
             case SHADOW -> shadows.getOrDefault(lane.version(), BucketSet.NONE);
             case GUARD, CLEARANCE ->
                 guard != null && guard.number() == lane.number() ? guardedBuckets() : BucketSet.NONE;
+            case GUARD_REPLAY ->
+                guard != null && guard.base().equals(lane.version()) ? guardedBuckets() : BucketSet.NONE;
         };
     }
 

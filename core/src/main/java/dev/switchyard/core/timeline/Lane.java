@@ -35,7 +35,15 @@ public record Lane(String version, Role role, long number) implements Comparable
         CLEARANCE,
         /** Computes its version's unsealed windows again, from the retained log. */
         @JsonProperty("replay")
-        REPLAY;
+        REPLAY,
+        /** Computes again all that its version has computed as a guard, from the retained log. */
+        @JsonProperty("guard_replay")
+        GUARD_REPLAY;
+
+        /** As operators know it. */
+        public Role shown() {
+            return this == GUARD_REPLAY ? GUARD : this;
+        }
 
         @Override
         public String toString() {

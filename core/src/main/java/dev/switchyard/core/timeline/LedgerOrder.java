@@ -72,6 +72,18 @@ public record LedgerOrder(
         return new LedgerOrder(Kind.HOLD, version, atS, build, like, replayAfterS, Map.of(), reach);
     }
 
+    /** Whether only one guard's windows change, and the version keeps its own code. */
+    public boolean repairsOnly() {
+        return reach != null && reach.onlyGuard() != 0;
+    }
+
+    /** What reads the log again for the hold in that epoch. It must run the code whose rows the windows get. */
+    public Lane replayLane(long holdEpoch) {
+        return repairsOnly() && like != null
+                ? new Lane(like, Lane.Role.GUARD_REPLAY, holdEpoch)
+                : new Lane(version, Lane.Role.REPLAY, holdEpoch);
+    }
+
     /** Whether the version's windows under that guard are to match the guard's rows. */
     public boolean follows(GuardTerms terms) {
         return terms.candidate().equals(version)

@@ -25,7 +25,7 @@ record HoldReport(Recomputes known, LedgerSummary ledger, List<Status.Stuck> stu
         List<Status.SealingWait> waits = new ArrayList<>();
         known.lastOrders().forEach((version, epoch) -> {
             if (known.isUnderWay(version, ledger.epoch(), ledger.sealing())) {
-                waits.add(new Status.SealingWait(version, recomputing(version, epoch)));
+                waits.add(new Status.SealingWait(version, recomputing(epoch)));
             }
         });
         for (GuardTerms terms : known.activeGuards(ledger.sealing().sealedS())) {
@@ -37,13 +37,14 @@ record HoldReport(Recomputes known, LedgerSummary ledger, List<Status.Stuck> stu
         return waits;
     }
 
-    private String recomputing(String version, Epoch epoch) {
-        if (Objects.requireNonNull(epoch.order()).kind() == LedgerOrder.Kind.RELEASE) {
+    private String recomputing(Epoch epoch) {
+        LedgerOrder order = Objects.requireNonNull(epoch.order());
+        if (order.kind() == LedgerOrder.Kind.RELEASE) {
             return "its recompute is abandoned, and its windows seal once it has caught up in every log";
         }
-        long lagS = lagS(new Lane(version, Lane.Role.REPLAY, epoch.number()));
+        long lagS = lagS(order.replayLane(epoch.number()));
         return "its unsealed windows are being computed again with build "
-                + Objects.requireNonNull(epoch.order()).build()
+                + order.credited().build()
                 + (lagS > Guard.MAX_LAG_S
                         ? ", which has reached "
                                 + Words.time(Math.max(

@@ -49,10 +49,23 @@ final class RepairDriver {
         Stream<Change> replacements = known.lastOrders().values().stream()
                 .filter(epoch -> isReady(epoch, known, ledger, nowMs))
                 .map(epoch -> replace(Objects.requireNonNull(epoch.order()).version(), ledger));
-        return Stream.concat(
-                        replacements,
-                        ledger.sealing().breaches().stream().flatMap(breach -> repair(breach, known, ledger).stream()))
-                .findFirst();
+        Stream<Change> repairs =
+                ledger.sealing().breaches().stream().flatMap(breach -> repair(breach, known, ledger).stream());
+        return Stream.concat(replacements, repairs).findFirst().or(() -> renewal(known, ledger));
+    }
+
+    /** Rows that were copied from a base's older build would seal beside its newer one's, with no difference to show it. */
+    private Optional<Change> renewal(Recomputes known, LedgerSummary ledger) {
+        return known.activeGuards(ledger.sealing().sealedS()).stream()
+                .filter(terms -> known.hasCopiesOfOlderBuild(terms, state.config)
+                        && !state.unfenced().contains(terms.base())
+                        && !known.isUnderWay(terms.candidate(), ledger.epoch(), ledger.sealing()))
+                .findFirst()
+                .map(terms -> new Change.Repair(
+                        state.config.revision(),
+                        terms,
+                        "%s has been patched since %s's windows took its rows".formatted(terms.base(), terms.candidate()),
+                        ledger.sealing().sealedOf(terms.candidate())));
     }
 
     private Change replace(String version, LedgerSummary ledger) {
@@ -92,7 +105,7 @@ final class RepairDriver {
         long ownerS = lowestS(ledger, Lane.owner(hold.version()));
         Stream<Lane> guards = known.guards().stream().filter(hold::follows).map(GuardTerms::baseLane);
         return ownerS >= state.timeS() - Guard.MAX_LAG_S
-                && Stream.concat(Stream.of(new Lane(hold.version(), Lane.Role.REPLAY, epoch.number())), guards)
+                && Stream.concat(Stream.of(hold.replayLane(epoch.number())), guards)
                         .allMatch(source -> lowestS(ledger, source) >= ownerS - NEAR_S);
     }
 

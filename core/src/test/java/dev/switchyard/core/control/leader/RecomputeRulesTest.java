@@ -78,6 +78,17 @@ class RecomputeRulesTest {
     }
 
     @Test
+    void aBaseIsRecomputedOnlyIfTheLogOutlastsTheWindowsThatItGuards() {
+        rig.done(new Command.SetRetention(85L, Map.of()));
+        rig.done(Command.RampStart.of("v2", List.of(100.0), 0, false));
+        rig.runUntil(() -> rig.ramp().phase() == Phase.COMPLETE);
+
+        assertThat(rig.refused(patch("2", true))).contains("v1 guards v2's windows", "retention --log");
+        rig.done(new Command.SetRetention(100L, Map.of()));
+        rig.done(patch("2", true));
+    }
+
+    @Test
     void aReplacementThatIsStuckGivesWayToAFixOrAWaiver() {
         for (Command next : List.of(patch("2", true), new Command.Waive("v1"))) {
             Rig own = new Rig();
