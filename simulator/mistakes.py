@@ -210,6 +210,15 @@ MISTAKES = {
         ("VersionRules", "Build build = nextBuild(name,", "Build build = newBuild(name,"),
         ("ControlState", "|| (upgraded && inUse(sha256))", ""),
     ],
+    "an old guard's repair copies the rows of two builds of the base": [
+        ("RecomputeRules", "window -> !replayed &&", "window -> false &&"),
+    ],
+    "an old guard's replay replaces other windows too": [
+        ("Replacements", "replacement.replays(window) && !order.repairsOnly()", "replacement.replays(window)"),
+    ],
+    "an old guard's repair amends windows that it does not change": [
+        ("WindowBook", ".differing() == 0) {", ".differing() == 0 && !order.repairsOnly()) {"),
+    ],
     "a recompute drops what the owner has added since": [
         ("Replacements", "rows.takeAll(later);", "later.discard();"),
     ],

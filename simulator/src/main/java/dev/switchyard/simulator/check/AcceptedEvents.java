@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -32,6 +33,7 @@ public final class AcceptedEvents {
 
     private static final class Partition {
         Dictionary names = Dictionary.empty();
+        final TreeSet<Long> flushedAtS = new TreeSet<>();
         long index = -1;
         long barrier = -1;
         long nextBatch;
@@ -100,6 +102,9 @@ public final class AcceptedEvents {
                 bequeath(number, advance);
             }
             if (advance != null && advance.lastS() > partition.timeS) {
+                if (settings.flushesBetween(partition.timeS, advance.lastS())) {
+                    partition.flushedAtS.add(advance.lastS());
+                }
                 partition.timeS = advance.lastS();
                 partition.served++;
                 partition.backfills = 0;
@@ -147,6 +152,14 @@ public final class AcceptedEvents {
         return byWindow.getOrDefault(window, List.of()).stream()
                 .filter(each -> each.loggedAtS < asOfS)
                 .toList();
+    }
+
+    /** Whether its rows are in a commit through that tick: by then its smallest window has closed, or been flushed. */
+    boolean isCommittedBy(Acceptance accepted, long tickS) {
+        Window smallest = Window.containing(settings.smallestS(), accepted.event.timeS());
+        Long flushedS = partitions.get(accepted.partition).flushedAtS.floor(tickS);
+        long throughS = tickS >= smallest.endS() + settings.graceS() ? tickS : flushedS == null ? 0 : flushedS;
+        return accepted.loggedAtS < throughS && smallest.startS() <= throughS;
     }
 
     /** Every window that has an event. */

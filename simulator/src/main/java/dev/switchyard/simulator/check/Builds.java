@@ -16,9 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,21 +24,6 @@ import org.jspecify.annotations.Nullable;
  * in no fixed measure, until a recompute has replaced them.
  */
 final class Builds {
-    private static final class Recompute {
-        final long holdEpoch;
-        final boolean byHand;
-        LedgerOrder order;
-        /** The windows that had sealed when the ledger began to hold the rest; null until it does. */
-        @Nullable
-        Set<Window> missed;
-
-        Recompute(long holdEpoch, boolean byHand, LedgerOrder order) {
-            this.holdEpoch = holdEpoch;
-            this.byHand = byHand;
-            this.order = order;
-        }
-    }
-
     /** By version, every build that has run, oldest first. */
     private final Map<String, List<Build>> ran = new HashMap<>();
     /** By version, the last. */
@@ -50,23 +33,11 @@ final class Builds {
     /** By candidate, the epoch of its last waiver. */
     private final Map<String, Long> waived = new HashMap<>();
 
-    /** By guard, the last repair in which its windows took the base's rows, while the candidate kept its own code. */
-    private final Map<Long, Recompute> repairs = new HashMap<>();
+    /** With the repairs that leave a version its own code, oldest first. */
+    private final List<Recompute> history = new ArrayList<>();
 
     /** By version, the last. */
     private final Map<String, LedgerOrder> fences = new HashMap<>();
-
-    /** Whether such a repair may have given the epoch's windows other rows than the candidate's own. */
-    boolean isChangedByRepair(Epoch epoch) {
-        GuardTerms guard = epoch.guard();
-        if (guard == null
-                || !repairs.containsKey(guard.number())
-                || !epoch.owners().containsKey(guard.candidate())) {
-            return false;
-        }
-        Map<String, String> base = lifelong(guard.base());
-        return base == null || !base.equals(lifelong(guard.candidate()));
-    }
 
     void saw(List<JobVersion> versions) {
         for (JobVersion version : versions) {
@@ -77,22 +48,29 @@ final class Builds {
         }
     }
 
-    void ordered(Change cause, long epoch, LedgerOrder order) {
-        if (order.reach() != null && order.reach().onlyGuard() != 0) {
-            long guard = order.reach().onlyGuard();
-            if (order.kind() == LedgerOrder.Kind.HOLD) {
-                repairs.put(guard, new Recompute(epoch, false, order));
-            } else {
-                Objects.requireNonNull(repairs.get(guard)).order = order;
-            }
+    /** @param held whether the ledger holds the order's version just now */
+    void ordered(Change cause, long epoch, LedgerOrder order, boolean held) {
+        Recompute last = history.stream()
+                .filter(each -> each.order.version().equals(order.version()))
+                .reduce((older, newer) -> newer)
+                .orElse(null);
+        if (order.kind() == LedgerOrder.Kind.REPLACE) {
+            Objects.requireNonNull(last).order = order;
+        } else if (last != null && (order.kind() == LedgerOrder.Kind.HOLD || order.kind() == LedgerOrder.Kind.RELEASE)) {
+            last.cutShort |= held;
+        }
+        if (order.kind() == LedgerOrder.Kind.HOLD) {
+            history.add(new Recompute(epoch, cause instanceof Change.Order, order));
+        }
+        if (order.repairsOnly()) {
             return;
         }
         if (order.like() != null) {
             models.computeIfAbsent(order.version(), name -> new HashSet<>()).add(order.like());
         }
         switch (order.kind()) {
-            case HOLD -> recomputes.put(order.version(), new Recompute(epoch, cause instanceof Change.Order, order));
-            case REPLACE -> Objects.requireNonNull(recomputes.get(order.version())).order = order;
+            case HOLD -> recomputes.put(order.version(), history.get(history.size() - 1));
+            case REPLACE -> {}
             case RELEASE -> recomputes.remove(order.version());
             case WAIVE -> waived.put(order.version(), epoch);
             case FENCE -> fences.put(order.version(), order);
@@ -101,7 +79,7 @@ final class Builds {
 
     /** Call it before each entry of the ledger's root, with the newest epoch that the root will then have. */
     void ledgerReaches(long epoch, Supplier<Set<Window>> sealed) {
-        Stream.concat(recomputes.values().stream(), repairs.values().stream())
+        history.stream()
                 .filter(each -> each.missed == null && each.holdEpoch <= epoch)
                 .forEach(each -> each.missed = sealed.get());
     }
@@ -123,11 +101,7 @@ final class Builds {
 
     /** The settings with which all of a version's rows in that state of a window are computed; null if they may be mixed. */
     @Nullable
-    Map<String, String> of(String version, WindowHeader header, Epoch epoch, LongPredicate hasEventsSince) {
-        if (isChangedByRepair(epoch)
-                && Objects.requireNonNull(epoch.guard()).candidate().equals(version)) {
-            return afterRepair(header, epoch, hasEventsSince);
-        }
+    Map<String, String> of(String version, WindowHeader header, Epoch epoch) {
         Recompute last = recomputes.get(version);
         if (lifelong(version) != null) {
             return lifelong(version);
@@ -150,31 +124,30 @@ final class Builds {
                 : null;
     }
 
-    /** Later events are again the candidate's own to compute, until the guard next objects. */
-    private @Nullable Map<String, String> afterRepair(WindowHeader header, Epoch epoch, LongPredicate hasEventsSince) {
-        GuardTerms guard = guardOf(epoch);
-        if (guard == null) {
-            return null;
+    /** The recomputes of a guard's candidate whose rows that state of a window has had, from the first that only repaired. */
+    List<Recompute> sinceRepair(WindowHeader header, Epoch epoch) {
+        GuardTerms guard = epoch.guard();
+        if (guard == null || !epoch.owners().containsKey(guard.candidate())) {
+            return List.of();
         }
-        Recompute repair = Objects.requireNonNull(repairs.get(guard.number()));
-        Recompute last = recomputes.get(guard.candidate());
-        boolean reached = repair.order.kind() == LedgerOrder.Kind.REPLACE
-                && (header.sealed() || header.asOfS() > repair.order.atS())
-                && repair.missed != null
-                && !repair.missed.contains(header.window());
-        boolean replayedSince = last != null
-                && last.holdEpoch > repair.holdEpoch
-                && !guard.base().equals(last.order.like());
-        return reached && !replayedSince && !hasEventsSince.test(repair.order.atS()) ? lifelong(guard.base()) : null;
+        return history.stream()
+                .filter(each -> each.order.repairsOnly()
+                        ? each.order.follows(guard)
+                        : each.order.version().equals(guard.candidate()))
+                .filter(each -> each.showsIn(header))
+                .dropWhile(each -> !each.order.repairsOnly())
+                .toList();
     }
 
-    private @Nullable Map<String, String> since(String version, String first) {
+    /** What that build of the version and all later ones have in common. */
+    @Nullable
+    Map<String, String> since(String version, String first) {
         return common(Objects.requireNonNull(ran.get(version)).stream()
                 .filter(build -> !Build.isOlder(build.id(), first))
                 .toList());
     }
 
-    private boolean reaches(Recompute last, Window window, Epoch epoch, @Nullable Map<String, String> settings) {
+    boolean reaches(Recompute last, Window window, Epoch epoch, @Nullable Map<String, String> settings) {
         if (last.missed == null || last.missed.contains(window)) {
             return false;
         }

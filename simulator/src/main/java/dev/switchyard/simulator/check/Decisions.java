@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** What control has committed, with the contract's rule of ownership worked out from the order of its log alone. */
 public final class Decisions {
@@ -26,7 +27,7 @@ public final class Decisions {
         builds.saw(state.config().versions());
     }
 
-    void read(Change change) {
+    void read(Change change, Predicate<String> isHeld) {
         state.apply(change);
         if (change instanceof Change.Tick tick) {
             timeS = Math.max(timeS, tick.timeS());
@@ -36,7 +37,7 @@ public final class Decisions {
         for (Epoch epoch : all.subList(epochs.size(), all.size())) {
             epochs.add(new Decided(epoch, timeS));
             if (epoch.order() != null) {
-                builds.ordered(change, epoch.number(), epoch.order());
+                builds.ordered(change, epoch.number(), epoch.order(), isHeld.test(epoch.order().version()));
             }
         }
     }

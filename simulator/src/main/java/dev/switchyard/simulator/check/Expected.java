@@ -7,10 +7,13 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Works out totals from accepted events, with none of the system's arithmetic. */
@@ -90,18 +93,39 @@ final class Expected {
         Map<BucketSet, Map<String, String>> jobs = jobs(versions, settingsOf);
         Map<Series, Sum> rows = new HashMap<>();
         for (AcceptedEvents.Acceptance accepted : events.in(window, asOfS)) {
-            additions(accepted.event(), jobs)
-                    .forEach((series, sum) ->
-                            rows.merge(series, sum, (one, other) -> one.plus(other, series.aggregate)));
+            add(additions(accepted.event(), jobs), rows);
         }
         return rows;
+    }
+
+    /** The rows of some buckets, with settings for each event. Null if one has none. */
+    @Nullable
+    Map<Series, Sum> rowsByEvent(
+            Window window,
+            long asOfS,
+            BucketSet buckets,
+            Function<AcceptedEvents.Acceptance, @Nullable Map<String, String>> settingsOf) {
+        Map<Series, Sum> rows = new HashMap<>();
+        for (AcceptedEvents.Acceptance accepted : events.in(window, asOfS)) {
+            if (buckets.contains(Partitioner.bucket(accepted.event().identity().tenant()))) {
+                Map<String, String> settings = settingsOf.apply(accepted);
+                if (settings == null) {
+                    return null;
+                }
+                add(bill(accepted.event(), settings), rows);
+            }
+        }
+        return rows;
+    }
+
+    private static void add(Map<Series, Sum> added, Map<Series, Sum> rows) {
+        added.forEach((series, sum) -> rows.merge(series, sum, (one, other) -> one.plus(other, series.aggregate)));
     }
 
     /** What a build with these settings makes of some events. */
     static Map<Series, Sum> rowsOf(List<Usage> usage, Map<String, String> settings) {
         Map<Series, Sum> rows = new HashMap<>();
-        usage.forEach(event -> bill(event, settings)
-                .forEach((series, sum) -> rows.merge(series, sum, (one, other) -> one.plus(other, series.aggregate))));
+        usage.forEach(event -> add(bill(event, settings), rows));
         return rows;
     }
 
@@ -115,25 +139,14 @@ final class Expected {
         return shown;
     }
 
-    /** In how many ticks after the window closed an event that adds something was logged. */
-    long amendments(Window window, long closesAtS, long asOfS) {
+    /** The ticks, from the window's close on, after which an event that adds something was logged. */
+    Set<Long> amendments(Window window, long closesAtS, long asOfS) {
         var owners = jobs(decisions.epochOf(window).owners(), decisions.builds::lifelong);
         return events.in(window, asOfS).stream()
                 .filter(accepted -> accepted.loggedAtS() >= closesAtS
                         && !additions(accepted.event(), owners).isEmpty())
-                .mapToLong(AcceptedEvents.Acceptance::loggedAtS)
-                .distinct()
-                .count();
-    }
-
-    /** Whether an event of the version's tenants was logged for the window in that time. */
-    boolean hasEvents(Window window, String version, long sinceS, long asOfS) {
-        BucketSet owned = decisions.epochOf(window).owners().get(version);
-        return owned != null
-                && events.in(window, asOfS).stream()
-                        .anyMatch(accepted -> accepted.loggedAtS() >= sinceS
-                                && owned.contains(Partitioner.bucket(
-                                        accepted.event().identity().tenant())));
+                .map(AcceptedEvents.Acceptance::loggedAtS)
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private static Map<BucketSet, Map<String, String>> jobs(

@@ -3,11 +3,12 @@ package dev.switchyard.simulator.check;
 import dev.switchyard.core.ledger.reply.Total;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Promises 1, 2 and 5: a final reply counts exactly the events logged before its {@code as_of}, as their owners compute them. */
@@ -16,12 +17,14 @@ final class FinalIsExact {
     private final AcceptedEvents events;
     private final Decisions decisions;
     private final Expected expected;
+    private final Repairs repairs;
 
     FinalIsExact(Settings settings, AcceptedEvents events, Decisions decisions) {
         this.settings = settings;
         this.events = events;
         this.decisions = decisions;
         expected = new Expected(events, decisions);
+        repairs = new Repairs(settings, events, decisions);
     }
 
     void read(WindowHeader header, List<Total> totals, @Nullable String tenant) {
@@ -39,20 +42,32 @@ final class FinalIsExact {
                         || decisions.mayHold(epoch.owners().keySet()),
                 "nothing keeps it from sealing: %s",
                 header);
-        Function<String, @Nullable Map<String, String>> settingsOf = owner ->
-                decisions.builds.of(owner, header, epoch, sinceS -> expected.hasEvents(window, owner, sinceS, asOfS));
-        Map<Expected.Series, Expected.Sum> right =
-                Expected.shown(expected.rows(window, asOfS, epoch.owners(), settingsOf));
+        Map<String, Map<Expected.Series, Expected.Sum>> known = new HashMap<>();
+        epoch.owners().keySet().forEach(owner -> known.compute(owner, (same, none) -> rowsOf(owner, header, epoch)));
+        Map<Expected.Series, Expected.Sum> right = new HashMap<>();
+        known.values().forEach(rows -> right.putAll(Expected.shown(rows)));
         right.keySet().removeIf(series -> tenant != null && !series.tenant().equals(tenant));
         for (Total total : totals) {
             Expected.Sum sum = right.remove(Expected.Series.of(total.row()));
             Violation.unless(
-                    Expected.Sum.of(total.row()).equals(sum) || settingsOf.apply(total.owner()) == null,
+                    Expected.Sum.of(total.row()).equals(sum) || !known.containsKey(total.owner()),
                     "%s should be %s in %s",
                     total,
                     sum,
                     header);
         }
         Violation.unless(right.isEmpty(), "%s are missing from %s", right, header);
+    }
+
+    /** Null if they may be mixed in no fixed measure. */
+    private @Nullable Map<Expected.Series, Expected.Sum> rowsOf(String owner, WindowHeader header, Epoch epoch) {
+        List<Recompute> repaired = decisions.builds.sinceRepair(header, epoch);
+        if (!repaired.isEmpty() && repaired.get(0).order.version().equals(owner)) {
+            return repairs.rowsAfter(repaired.get(repaired.size() - 1), header.window(), header.asOfS());
+        }
+        Map<String, String> job = decisions.builds.of(owner, header, epoch);
+        return job == null
+                ? null
+                : expected.rowsByEvent(header.window(), header.asOfS(), epoch.buckets(Lane.owner(owner)), any -> job);
     }
 }

@@ -71,7 +71,7 @@ public final class Referee {
         countOnce = new EventsCountOnce(settings, events);
         adjustments = new AdjustmentsAreExact(settings, events, decisions);
         exact = new FinalIsExact(settings, events, decisions);
-        versions = new VersionsOnlyRise(settings, decisions, expected);
+        versions = new VersionsOnlyRise(settings, decisions, expected, new Repairs(settings, events, decisions));
         guarded = new BadRowsNeverSeal(decisions, expected);
         owners = new OwnersAreFixed(decisions);
         commands = new CommandsHold(decisions, events, ledger);
@@ -126,7 +126,7 @@ public final class Referee {
 
     private void decided(Change change) {
         long beforeS = decisions.state().timeline().timeS();
-        decisions.read(change);
+        decisions.read(change, version -> ledger.reads().summary().sealing().holds().containsKey(version));
         Births births = decisions.state().roster().births();
         if (births != null) {
             events.split(births.count());

@@ -3,6 +3,7 @@ package dev.switchyard.simulator.check;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Promise 3: a version counts the ticks that amended the window, and no read is older than one that ended before it began. */
@@ -10,8 +11,10 @@ final class VersionsOnlyRise {
     private final Settings settings;
     private final Decisions decisions;
     private final Expected expected;
+    private final Repairs repairs;
 
-    VersionsOnlyRise(Settings settings, Decisions decisions, Expected expected) {
+    VersionsOnlyRise(Settings settings, Decisions decisions, Expected expected, Repairs repairs) {
+        this.repairs = repairs;
         this.decisions = decisions;
         this.settings = settings;
         this.expected = expected;
@@ -25,12 +28,21 @@ final class VersionsOnlyRise {
         }
         // A recompute that changes the rows is one more amendment.
         if (header != null
-                && !decisions.builds.isChangedByRepair(decisions.epochOf(header.window()))
                 && decisions.billAsEver(
                         decisions.epochOf(header.window()).owners().keySet())) {
             Window window = header.window();
-            long version = 1 + expected.amendments(window, window.endS() + settings.graceS(), header.asOfS());
-            Violation.unless(header.version() == version, "the version should be %d: %s", version, header);
+            Set<Long> ticksS = expected.amendments(window, window.endS() + settings.graceS(), header.asOfS());
+            Repairs.Amendments repaired = repairs.amendments(header);
+            ticksS.addAll(repaired.certainS());
+            long least = 1 + ticksS.size();
+            ticksS.addAll(repaired.possibleS());
+            long most = 1 + ticksS.size();
+            Violation.unless(
+                    least <= header.version() && header.version() <= most,
+                    "the version should be from %d to %d: %s",
+                    least,
+                    most,
+                    header);
         }
     }
 }

@@ -1,0 +1,77 @@
+package dev.switchyard.simulator.check;
+
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.check.Expected.Series;
+import dev.switchyard.simulator.check.Expected.Sum;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A candidate's rows in a window that an old guard has repaired. What was committed by then is as one build of the base
+ * computes it, and later events are the candidate's own again.
+ */
+record Repairs(Settings settings, AcceptedEvents events, Decisions decisions) {
+    /** The ticks after which replacements must have amended a window, and those after which they may have. */
+    record Amendments(Set<Long> certainS, Set<Long> possibleS) {}
+
+    /** For one of {@link Builds#sinceRepair}. Null if they may be mixed in no fixed measure. */
+    @Nullable
+    Map<Series, Sum> rowsAfter(Recompute recompute, Window window, long asOfS) {
+        LedgerOrder order = recompute.order;
+        Map<String, String> own = decisions.builds.since(order.version(), order.build());
+        Map<String, String> replaced = order.repairsOnly()
+                ? modelOf(recompute, window)
+                : decisions.builds.reaches(recompute, window, decisions.epochOf(window), own) ? own : null;
+        return recompute.cutShort ? null : rows(window, asOfS, order, replaced, own);
+    }
+
+    /** Only for a candidate that bills as it always has. */
+    Amendments amendments(WindowHeader header) {
+        Window window = header.window();
+        Amendments found = new Amendments(new HashSet<>(), new HashSet<>());
+        Recompute previous = null;
+        for (Recompute each : decisions.builds.sinceRepair(header, decisions.epochOf(window))) {
+            long atS = each.order.atS();
+            Map<String, String> own = decisions.builds.lifelong(each.order.version());
+            Map<Series, Sum> before =
+                    previous == null ? rows(window, atS, each.order, own, own) : rowsAfter(previous, window, atS);
+            Map<Series, Sum> after = rowsAfter(each, window, atS);
+            if (atS >= window.endS() + settings.graceS() && (before == null || !before.equals(after))) {
+                (before == null || after == null ? found.possibleS : found.certainS).add(atS);
+            }
+            previous = each;
+        }
+        return found;
+    }
+
+    /** Without the log, a repair can only copy what the base's builds computed at the time. */
+    private @Nullable Map<String, String> modelOf(Recompute repair, Window window) {
+        String base = Objects.requireNonNull(repair.order.like());
+        long keptAfterS = repair.heldAtS - decisions.state().config().retention().logS();
+        return decisions.state().timeline().tickBeforeS(window.startS()) >= keptAfterS
+                ? decisions.builds.since(base, repair.order.credited().build())
+                : decisions.builds.lifelong(base);
+    }
+
+    private @Nullable Map<Series, Sum> rows(
+            Window window,
+            long asOfS,
+            LedgerOrder order,
+            @Nullable Map<String, String> replaced,
+            @Nullable Map<String, String> later) {
+        Epoch epoch = decisions.epochOf(window);
+        return new Expected(events, decisions)
+                .rowsByEvent(
+                        window,
+                        asOfS,
+                        Objects.requireNonNull(epoch.owners().get(order.version())),
+                        accepted -> events.isCommittedBy(accepted, order.atS()) ? replaced : later);
+    }
+}
