@@ -216,9 +216,6 @@ MISTAKES = {
     "an old guard's replay replaces other windows too": [
         ("Replacements", "replacement.replays(window) && !order.repairsOnly()", "replacement.replays(window)"),
     ],
-    "an old guard's repair amends windows that it does not change": [
-        ("WindowBook", ".differing() == 0) {", ".differing() == 0 && !order.repairsOnly()) {"),
-    ],
     "a recompute drops what the owner has added since": [
         ("Replacements", "rows.takeAll(later);", "later.discard();"),
     ],

@@ -10,9 +10,19 @@
 guard's rows too. If either version is patched while the recompute is held, it starts again as a plain replay. If the log no longer has a window's
 events, the guard's own repair still copies the rows that it has, and the trail names the gap.
 
-**Still open.** The tester of the fixes to control, a model, sealed 11 again by patching both versions after a rollback. The old guard then only repairs its windows (F77), and that
-path, `RecomputeRules.repairOnly`, copies rows with no replay. A replay there needs the base's build for the candidate's rows. The simulator does not check those rows once the base has been patched.
+**It came back.** The tester of the fixes to control, a model, sealed 11 again by patching both versions after a rollback. The old guard then only repairs its windows (F77), and
+that path copied rows with no replay, since a replay ran the candidate's build. Reading found one more way: repair first, then patch the base to the candidate's code. A late event
+then adds the same to both sides, no difference shows, and the mix seals.
 
-**Cost.** Such a repair reads the log again.
+**Second fix.** Such a repair has a lane of its own kind, `GUARD_REPLAY`, in which the base's present build computes the guarded buckets. It starts again if the base is patched meanwhile,
+and control repeats a finished one after each patch of the base. `patch --recompute` of a base is refused unless the log outlasts the windows that it guards, so a later repair
+finds its events. After a plain `patch` and with too short a log, the repair still copies what each build computed. That is what a plain patch does to the base's own windows, and no
+build can compute events that are gone.
 
-**Test.** `GuardingTest.aRepairAfterTheBaseWasPatchedSealsOneBuildsRows`. For what is open, `system-tests/known-issues/old_guard_seals_mix_of_builds.py` is expected to fail.
+**Rejected.** Having the base's recompute replace its guard rows at once. That would roll back a finished ramp between the two commands that fix a shared bug, and one version's
+hold would have to stop another's sealing.
+
+**Cost.** Such a repair reads the log again, once for each patch of the base, and the candidate's windows do not seal meanwhile. Lanes have one more role, which `status` shows as `guard`.
+
+**Test.** `GuardingTest`: `aRepairAfterTheBaseWasPatchedSealsOneBuildsRows`, `anOldGuardsRepairAfterBothWerePatchedSealsOneBuildsRows` and
+`anOldGuardsRepairFollowsAPatchOfTheBaseThoughNothingDiffersAfterIt`. `RecomputeRulesTest.aBaseIsRecomputedOnlyIfTheLogOutlastsTheWindowsThatItGuards`. The simulator catches the replay's removal.

@@ -58,6 +58,9 @@ final class Operator {
         client.machine.every(world.between(900, 3000), wanted, () -> give(next()));
         client.machine.every(100, wanted, this::raceThePlan);
         client.machine.every(world.between(1000, 9000), wanted, this::uploadAChunk);
+        if (likesGuards && world.chance(0.4)) {
+            client.machine.every(1000, wanted, this::outliveAGuard);
+        }
     }
 
     private void give(Command command) {
@@ -156,10 +159,30 @@ final class Operator {
             case 1, 2 -> new Command.Rollback(true);
             case 3 -> new Command.Patch(version, null, Map.of(), config.base(), true);
             case 4 -> new Command.Patch(version, null, Map.of("fails_on", ""), null, true);
-            default ->
-                new Command.Patch(
-                        version, null, Map.of("scale", String.valueOf(world.between(2, 9))), null, world.chance(0.7));
+            default -> rescale(version);
         };
+    }
+
+    /** Rolls back and moves the candidate on at once, so that its guard is left with windows that it may only repair. */
+    private void outliveAGuard() {
+        Ramp ramp = decisions.state().config().ramp();
+        if (ramp == null || ramp.guard() == 0 || ramp.phase() != Status.Phase.RAMPING || world.chance(0.6)) {
+            return;
+        }
+        client.command(new Command.Rollback(), rolledBack -> {
+            give(
+                    world.chance(0.6)
+                            ? Command.RampSet.of(ramp.candidate(), 60, Command.By.BUCKETS)
+                            : rescale(ramp.candidate()));
+            if (world.chance(0.5)) {
+                give(rescale(ramp.from()));
+            }
+        });
+    }
+
+    private Command rescale(String version) {
+        return new Command.Patch(
+                version, null, Map.of("scale", String.valueOf(world.between(2, 9))), null, world.chance(0.7));
     }
 
     /** Pauses or rolls back at about the moment that the plan's next step is proposed. */

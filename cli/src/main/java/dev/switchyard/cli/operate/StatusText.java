@@ -197,7 +197,8 @@ final class StatusText {
                                         ? "Backfills and exports wait, but no window does."
                                         : "Its windows stay pending.";
                             case SHADOW -> "It is a shadow, so no window waits.";
-                            case GUARD, GUARD_REPLAY, CLEARANCE -> "It is a guard's base, so the candidate's windows cannot seal.";
+                            case GUARD, GUARD_REPLAY, CLEARANCE ->
+                                "It is a guard's base, so the candidate's windows cannot seal.";
                             case REPLAY -> "It is recomputing, so its windows cannot seal.";
                         },
                         event.hasEvent() ? eventLine(event) : "",

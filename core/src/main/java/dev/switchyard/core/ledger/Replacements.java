@@ -177,7 +177,10 @@ final class Replacements {
 
     void addReplayed(Window window, Commit commit, Share rows) {
         for (Replacement each : underWay.values()) {
-            if (each.replayLane().equals(commit.lane()) && !each.done && each.replays(window) && !each.isLater(commit)) {
+            if (each.replayLane().equals(commit.lane())
+                    && !each.done
+                    && each.replays(window)
+                    && !each.isLater(commit)) {
                 each.addReplayed(window, rows);
             }
         }

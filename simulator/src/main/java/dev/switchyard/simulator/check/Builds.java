@@ -56,7 +56,8 @@ final class Builds {
                 .orElse(null);
         if (order.kind() == LedgerOrder.Kind.REPLACE) {
             Objects.requireNonNull(last).order = order;
-        } else if (last != null && (order.kind() == LedgerOrder.Kind.HOLD || order.kind() == LedgerOrder.Kind.RELEASE)) {
+        } else if (last != null
+                && (order.kind() == LedgerOrder.Kind.HOLD || order.kind() == LedgerOrder.Kind.RELEASE)) {
             last.cutShort |= held;
         }
         if (order.kind() == LedgerOrder.Kind.HOLD) {

@@ -37,7 +37,11 @@ public final class Decisions {
         for (Epoch epoch : all.subList(epochs.size(), all.size())) {
             epochs.add(new Decided(epoch, timeS));
             if (epoch.order() != null) {
-                builds.ordered(change, epoch.number(), epoch.order(), isHeld.test(epoch.order().version()));
+                builds.ordered(
+                        change,
+                        epoch.number(),
+                        epoch.order(),
+                        isHeld.test(epoch.order().version()));
             }
         }
     }

@@ -126,7 +126,8 @@ public final class Referee {
 
     private void decided(Change change) {
         long beforeS = decisions.state().timeline().timeS();
-        decisions.read(change, version -> ledger.reads().summary().sealing().holds().containsKey(version));
+        decisions.read(
+                change, version -> ledger.reads().summary().sealing().holds().containsKey(version));
         Births births = decisions.state().roster().births();
         if (births != null) {
             events.split(births.count());

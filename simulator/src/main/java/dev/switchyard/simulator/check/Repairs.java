@@ -54,7 +54,8 @@ record Repairs(Settings settings, AcceptedEvents events, Decisions decisions) {
     /** Without the log, a repair can only copy what the base's builds computed at the time. */
     private @Nullable Map<String, String> modelOf(Recompute repair, Window window) {
         String base = Objects.requireNonNull(repair.order.like());
-        long keptAfterS = repair.heldAtS - decisions.state().config().retention().logS();
+        long keptAfterS =
+                repair.heldAtS - decisions.state().config().retention().logS();
         return decisions.state().timeline().tickBeforeS(window.startS()) >= keptAfterS
                 ? decisions.builds.since(base, repair.order.credited().build())
                 : decisions.builds.lifelong(base);

@@ -34,9 +34,9 @@ final class VersionsOnlyRise {
             Set<Long> ticksS = expected.amendments(window, window.endS() + settings.graceS(), header.asOfS());
             Repairs.Amendments repaired = repairs.amendments(header);
             ticksS.addAll(repaired.certainS());
-            long least = 1 + ticksS.size();
+            long least = 1L + ticksS.size();
             ticksS.addAll(repaired.possibleS());
-            long most = 1 + ticksS.size();
+            long most = 1L + ticksS.size();
             Violation.unless(
                     least <= header.version() && header.version() <= most,
                     "the version should be from %d to %d: %s",

@@ -64,7 +64,8 @@ final class RepairDriver {
                 .map(terms -> new Change.Repair(
                         state.config.revision(),
                         terms,
-                        "%s has been patched since %s's windows took its rows".formatted(terms.base(), terms.candidate()),
+                        "%s has been patched since %s's windows took its rows"
+                                .formatted(terms.base(), terms.candidate()),
                         ledger.sealing().sealedOf(terms.candidate())));
     }
 

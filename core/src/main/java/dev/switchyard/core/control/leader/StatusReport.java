@@ -240,7 +240,7 @@ public record StatusReport(
                         .forEach(event -> stuck.add(new Status.Stuck(
                                 lane.version(),
                                 lane.shadow(),
-                                lane.role(),
+                                lane.role().shown(),
                                 node.beat().member().name(),
                                 event,
                                 event.isOfTheMachine()
@@ -282,7 +282,7 @@ public record StatusReport(
                 lanes.add(new Status.LaneLag(
                         lane.version(),
                         lane.shadow(),
-                        lane.role(),
+                        lane.role().shown(),
                         Math.max(0, timeline.timeS() - Math.max(firstTickS(), cursorsS[slowest])),
                         slowest,
                         workers.stream().mapToInt(WorkerReport::crashes).sum(),
