@@ -63,10 +63,11 @@ final class ClockFaults {
         }
     }
 
-    /** The operator has a right watch, and is needed only if some machine has lost its elapsed time. */
+    /** The operator has a right watch, and is needed only if every machine has lost its elapsed time. */
     private void confirmIfStopped() {
         long timeS = simulation.referee.decisions.timeS();
-        if (timeS > 0 && world.realMs() - timeS * 1000 > UNVOUCHED_MS && (confirming || !allCanVouch())) {
+        boolean unwitnessed = cluster.nodes.stream().noneMatch(Node::canVouchForTime);
+        if (timeS > 0 && world.realMs() - timeS * 1000 > UNVOUCHED_MS && unwitnessed) {
             confirming = true;
             simulation.client.command(new Command.ConfirmTime(Instant.ofEpochMilli(world.realMs())), outcome -> {});
         }

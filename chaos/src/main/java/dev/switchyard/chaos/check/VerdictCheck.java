@@ -1,7 +1,6 @@
 package dev.switchyard.chaos.check;
 
 import static dev.switchyard.chaos.check.Promise.VERDICTS;
-import static java.util.stream.Collectors.partitioningBy;
 
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.Entry.Attempt;
@@ -16,19 +15,13 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Checks that the verdicts on each identity can all be true, and works out what they say of the log. */
 final class VerdictCheck {
-    /** What nodes have forgotten reaches status with their next heartbeats. */
-    private static final long STATUS_LAG_S = 3;
-
     private record Try(Span span, Attempt attempt) {
         boolean is(Verdict verdict) {
             return attempt.verdict() == verdict;
@@ -46,14 +39,7 @@ final class VerdictCheck {
     /** The log times at which something was accepted. The others were an outage, which uses up no identity's time. */
     private final NavigableSet<Long> servingS = new TreeSet<>();
 
-    /** By the second in which a status was asked for. */
-    private final NavigableMap<Long, Long> rememberedSinceS = new TreeMap<>();
-
     private VerdictCheck(Run run, Findings findings) {
-        run.all(Entry.StatusRead.class).stream()
-                .filter(status -> !status.degraded())
-                .forEach(
-                        status -> rememberedSinceS.merge(status.span().beginS(), status.rememberedSinceS(), Math::max));
         this.run = run;
         this.findings = findings;
     }
@@ -63,7 +49,9 @@ final class VerdictCheck {
         run.all(Send.class).stream()
                 .sorted(Comparator.comparingLong(send -> send.span().beginUs()))
                 .forEach(check::add);
-        return check.byIdentity.values().stream().flatMap(check::fates).toList();
+        return check.byIdentity.values().stream()
+                .flatMap(tries -> check.fate(tries).stream())
+                .toList();
     }
 
     private void add(Send send) {
@@ -113,41 +101,6 @@ final class VerdictCheck {
 
     private boolean isEarly(Instant time, long logTimeS) {
         return time.isAfter(Instant.ofEpochSecond(logTimeS + run.settings.maxFutureS()));
-    }
-
-    /** A resend with a new time is a new event, once {@code status} admits that the identity may be forgotten. */
-    private Stream<Fate> fates(List<Try> tries) {
-        Optional<Try> first =
-                tries.stream().filter(each -> each.is(Verdict.ACCEPTED)).findFirst();
-        Map<Boolean, List<Try>> anew =
-                tries.stream().collect(partitioningBy(each -> first.isPresent() && mayBeNew(each, first.get())));
-        List<Try> later = anew.getOrDefault(true, List.of());
-        return Stream.concat(fate(anew.getOrDefault(false, List.of())).stream(), secondFate(later).stream());
-    }
-
-    private boolean mayBeNew(Try resend, Try first) {
-        long loggedAtS = first.attempt().loggedAtS();
-        Map.Entry<Long, Long> since =
-                rememberedSinceS.ceilingEntry(resend.span().endS() + STATUS_LAG_S);
-        return resend.attempt().event().time().isAfter(first.attempt().event().time())
-                && !isRemembered(
-                        Math.max(loggedAtS, first.attempt().event().time().getEpochSecond()), resend)
-                && since != null
-                && loggedAtS < since.getValue();
-    }
-
-    /** Its duplicates prove nothing, since they may be of the first event. */
-    private Optional<Fate> secondFate(List<Try> tries) {
-        List<Try> accepted =
-                tries.stream().filter(each -> each.is(Verdict.ACCEPTED)).toList();
-        if (!accepted.isEmpty()) {
-            return fate(accepted);
-        }
-        return tries.stream().filter(Try::leavesDoubt).findFirst().map(doubt -> {
-            Event event = doubt.attempt().event();
-            long latestS = event.time().getEpochSecond() + run.settings.latenessS();
-            return new Fate(event, false, run.asOf.before(doubt.span().beginUs()), latestS);
-        });
     }
 
     private Optional<Fate> fate(List<Try> tries) {

@@ -135,7 +135,7 @@ public sealed interface Entry {
 
     /**
      * @param leaders by group
-     * @param rememberedSinceS an identity that was logged before this may be forgotten, since memory was short
+     * @param rememberedSinceS as the cluster says. It helps to explain a double count, and excuses none.
      */
     record StatusRead(
             Span span,

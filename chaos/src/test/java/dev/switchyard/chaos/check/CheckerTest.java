@@ -143,8 +143,8 @@ class CheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, true", "1, false"})
-    void aResendWithANewTimeMayBeAcceptedOnlyOnceStatusSaysThatItIsForgotten(long forgottenS, boolean caught) {
+    @CsvSource({"0", "1"})
+    void aResendWithANewTimeThatIsAcceptedIsCaughtWhateverStatusSays(long forgottenS) {
         Attempt first = accepted().attempts().get(0);
         long nowS = first.loggedAtS() + 3600;
         Span span = new Span(nowS * 1_000_000, nowS * 1_000_000 + 1);
@@ -153,7 +153,7 @@ class CheckerTest {
         Span later = new Span(span.endUs() + 5_000_000, span.endUs() + 5_000_001);
         record.add(new Entry.StatusRead(later, 1, nowS, false, true, Map.of(), first.loggedAtS() + forgottenS));
 
-        assertThat(Checker.check(record).broken().containsKey(Promise.VERDICTS)).isEqualTo(caught);
+        assertThat(Checker.check(record).broken()).containsKey(Promise.VERDICTS);
     }
 
     @Test

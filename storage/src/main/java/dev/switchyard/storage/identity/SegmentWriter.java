@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 final class SegmentWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
     private static final long MAX_UNWRITTEN_ENTRIES = 9_000_000;
+    /** A disk that is only slow gets room for a whole segment. One that refuses does not. */
+    private static final long MAX_REFUSED_ENTRIES = 3_000_000;
 
     /** One item, so that no file can go before the folder says why: a restart would take the gap for damage. */
     private record Expired(List<Path> files, Extent note) {}
@@ -43,7 +45,7 @@ final class SegmentWriter implements AutoCloseable {
     private final AtomicInteger holds = new AtomicInteger();
 
     private boolean deleting;
-    private boolean failing;
+    private volatile boolean failing;
     private boolean closed;
 
     SegmentWriter(Path folder, Executor background, Executor syncer) {
@@ -59,7 +61,7 @@ final class SegmentWriter implements AutoCloseable {
      */
     void write(Segment segment, List<Chunk> chunks, Consumer<TagTable> taker) {
         toWrite.add(new Unwritten(segment, chunks, taker));
-        if (unwrittenEntries.addAndGet(segment.count()) <= MAX_UNWRITTEN_ENTRIES) {
+        if (unwrittenEntries.addAndGet(segment.count()) <= (failing ? MAX_REFUSED_ENTRIES : MAX_UNWRITTEN_ENTRIES)) {
             schedule();
             return;
         }

@@ -295,7 +295,7 @@ class DiskIdentityStoreTest {
     void aDiskThatKeepsRefusingStopsTheStoreInsteadOfFillingMemory() throws IOException {
         try (DiskIdentityStore store = open(null, -1)) {
             Folders.delete(root.resolve("cache"));
-            assertThatThrownBy(() -> IntStream.range(0, 200).forEach(i -> load(List.of(store), i, 50_000, 200)))
+            assertThatThrownBy(() -> IntStream.range(0, 100).forEach(i -> load(List.of(store), i, 50_000, 200)))
                     .hasMessageContaining("cannot write identities");
         }
     }
