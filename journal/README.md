@@ -51,6 +51,7 @@ written before any code.
 | | [Identity volumes](identity-volumes.md) | How do three replicas take 11 bytes, and start without building an index? |
 | | [Identity cost](identity-cost.md) | How does a follower remember an identity with no cache miss, and a leader with one? |
 | | [Long memory](long-memory.md) | How is "too late" certain, when each replica forgets as its room runs out? |
+| | [A resend with a new time](new-time.md) | How far back can it be caught, and at what cost? |
 | | [Memory limit](memory-limit.md) | What happens when identities do not fit? |
 | | [Connection rush](connection-rush.md) | How does a node stay reachable while thousands connect? |
 | | [Relay](relay.md) | How does a gateway avoid calling 1,000 leaders? |

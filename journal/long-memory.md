@@ -11,7 +11,7 @@ safely. Peers remember for 1 to 34 days. At 2M events/s a day is 173 billion ide
 An identity is in memory, only on disk, or forgotten. A resend with a new time looks like any new event, so only an index that
 every event searches can catch it. A resend with its first time says where to look, so it needs no memory. The
 [volumes](identity-volumes.md) of the index each note the range of their events' times, and one that leaves memory is searched on
-disk for the events in that range.
+disk for the events in that range. Later came [a search for every event](new-time.md).
 
 | Question | Options | Chosen, and why |
 | --- | --- | --- |

@@ -44,7 +44,6 @@ cluster was full at the end, and it gave up on its last 228 batches after 9 minu
 The reserve was 1 GiB and a tenth of memory. One more worker would have used up that 0.35 GB, so it is
 now a sixth.
 
-## What is left
+## From a wall to a slope
 
-The limit is a wall, not a slope. A cluster that fills in 3 minutes refuses everything for the next 12, where pacing would take a
-fifth of the events all the time. Both take the same number, and pacing would refuse bursts that fit, so it was not built.
+The limit was a wall: a cluster that filled in 3 minutes refused everything for the next 12. Now [the oldest go to disk](bugs/K19-memory-limit-stops-ingest.md) first.

@@ -111,7 +111,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has little memory left for identities. At the limit, its logs refuse ingest."
+          summary: "{{ $labels.instance }} has little memory left for identities. At the limit, its logs slow down and then refuse ingest."
           action: "Add nodes or memory. Leave room for the replicas of a machine that fails."
       - alert: SwitchyardClockOffset
         expr: max by (job, node) (abs(switchyard_clock_offset_seconds)) > 1

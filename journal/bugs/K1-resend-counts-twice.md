@@ -10,8 +10,11 @@
 
 **A gap in the first try.** A node that restarted during the shortage forgot at once, as the tester of this fix, a model, showed. A start now counts as ample room.
 
-**Left, and not yet tried.** An identity that has left memory is found on disk only by its first time, so a resend with a new time still counts again.
-Each replica still forgets by its own room, so one whose shortage lasts shortens the memory of any log that it comes to lead.
-`system-tests/known-issues/resend_with_new_time_counts_twice.py` shows the first, and is expected to fail.
+**Two more causes.** An identity that had left memory was found on disk only by its first time, and a replica whose shortage lasted shortened the memory of any log that it led.
+Now every event is searched for on disk as far as the cores allow, and leaders leave a node that remembers far less ([the design and its figures](../new-time.md)).
 
-**Test.** `IdentityRoomTest.aDiskThatIsLowForAWhileCostsNoIdentityAndOneThatStaysLowCostsOnlyWhatHelps`.
+**Cost.** Nothing while all identities are in memory. After that, about 3 µs an event for each volume on disk, up to half of the cores.
+
+**Left.** At high rates the search cannot reach all that is on disk, and no disk remembers for ever. `system-tests/known-issues/old_resend_on_busy_node_counts_twice.py` shows it, and is expected to fail.
+
+**Tests.** `IdentityRoomTest.aDiskThatIsLowForAWhileCostsNoIdentityAndOneThatStaysLowCostsOnlyWhatHelps`, `LongMemoryTest.whatHasLeftMemoryIsFoundWithANewTimeAlsoAfterARestart` and `RecallTest`.

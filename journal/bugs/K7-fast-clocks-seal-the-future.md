@@ -11,8 +11,17 @@ that calls its clock synchronized, as `timedatectl` reports, or else `confirm-ti
 
 **Cost.** After all machines were off for over 10 minutes, ingest waits for NTP. Without systemd it waits for an operator.
 
-**Left.** Two fast clocks of three at the founding still decide the time. To the nodes that looks exactly like one slow clock, which must move nothing, and
-before the first tick no command can be logged to settle it. Preferring a synchronized clock there has not been tried.
-`system-tests/known-issues/fast_clocks_at_the_founding.py` shows it, and is expected to fail.
+**Why 10 minutes.** Waiting loses nothing: senders keep their events, and one command ends it. A sealed future cannot be undone, and refuses present events for as long as the clocks were off.
+Any limit above the default lateness lets that happen, and a hardware clock in local time is off by an hour or more.
 
-**Test.** `LogTimeTest.afterAllMachinesHaveRestartedClocksThatNoKernelVouchesForCrossOnlyMinutes`. No test runs the real `timedatectl`.
+**The kernel's word.** In systemd's source, `NTPSynchronized` is what `adjtimex` gives: a largest error under 16 s, or in older releases no `STA_UNSYNC`. So it holds for any NTP client, and is false after a boot until one has set the clock.
+`timedatectl show` came with systemd 239. Before that, and in a container, the call fails, which counts as "no".
+
+**At the founding,** two fast clocks of three decided the time. To the nodes that looks exactly like one slow clock. Now the first tick waits up to 3 s for every founder's clock. If one is over 10 minutes
+behind the median, and no synchronized clock bears the median out, log time does not begin until the clocks are put right or `confirm-time` is run. That command is obeyed before it is logged, since nothing can be logged before the first tick.
+Starting from the slowest clock was the other way, but one clock in 1970 would then found the cluster there.
+
+**Left.** If all clocks are equally fast at the founding, no node has any evidence. To wait for a synchronized kernel would stop every first start in a container.
+`system-tests/known-issues/all_clocks_fast_at_the_founding.py` shows it, and is expected to fail.
+
+**Tests.** `LogTimeTest.afterAllMachinesHaveRestartedClocksThatNoKernelVouchesForCrossOnlyMinutes` and `mostClocksBeingFastAtTheFoundingSealsNothingAndTimeBeginsOnceTheyArePutRight`. No test runs the real `timedatectl`.

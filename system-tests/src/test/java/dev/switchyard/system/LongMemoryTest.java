@@ -73,12 +73,13 @@ class LongMemoryTest {
 
     @Test
     @Order(2)
-    void withNoMemoryToSpareItIsFoundOnDiskEvenAfterEveryDiskWasReplaced() throws IOException {
+    void withNoMemoryOrTimeToSpareItIsFoundOnDiskEvenAfterEveryDiskWasReplaced() throws IOException {
         for (String node : CLUSTER.local().names()) {
             CLUSTER.local().kill(node);
             Folders.delete(CLUSTER.local().data(node));
             CLUSTER.local()
-                    .withJavaOptions(List.of("-XX:TieredStopAtLevel=1", "-Dswitchyard.longMemoryBytes=0"))
+                    .withJavaOptions(List.of(
+                            "-XX:TieredStopAtLevel=1", "-Dswitchyard.longMemoryBytes=0", "-Dswitchyard.sweptVolumes=0"))
                     .start(node);
             CLUSTER.local().awaitReady();
         }

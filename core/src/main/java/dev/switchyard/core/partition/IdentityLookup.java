@@ -8,10 +8,11 @@ public interface IdentityLookup {
     interface Search extends Runnable {}
 
     /**
-     * Sets {@code found[i]} to whether each identity has been added and is remembered. One that has left memory is sure
-     * to be found only if it comes with the time that it was accepted with.
+     * Sets {@code found[i]} to whether each identity has been added and is remembered. One that left memory long ago is
+     * sure to be found only if it comes with the time that it was accepted with.
      *
-     * @param finished what an earlier call for the same identities returned, once it has run; otherwise null
+     * @param finished what an earlier call for the same identities returned, once it has run; otherwise null. One
+     *     that has not run finds nothing.
      * @return null if it has answered; otherwise what must run before it is asked again
      */
     @Nullable

@@ -29,11 +29,11 @@ public final class Rehearsal {
         @Override
         public @Nullable Search find(
                 Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
-            for (Search search = store.find(identities, timesNanos, found, null);
-                    search != null;
-                    search = store.find(identities, timesNanos, found, search)) {
-                search.run();
-            }
+            // No answer matters here, and a search of the disk would hold up the store's thread.
+            Search skipped = null;
+            do {
+                skipped = store.find(identities, timesNanos, found, skipped);
+            } while (skipped != null);
             return null;
         }
 

@@ -11,7 +11,7 @@ final class KernelClock {
 
     private KernelClock() {}
 
-    /** Blocks. It is false wherever that cannot be told, as on a machine without systemd. */
+    /** Blocks. It is false wherever that cannot be told, as in a container, or before systemd 239. */
     static boolean isSynchronized() {
         try {
             // Java cannot call adjtimex, and this reports what that call returns, whichever NTP client runs.

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's room for identities. They lie outside the heap, so only the kernel would stop their growth, by killing the
- * node. Those that {@code lateness} needs come first, and only they can make it refuse events. The others get what is left.
+ * node. Those that {@code lateness} needs come first, and only they can make it slow down and then refuse events. The others get what is left.
  */
 public final class IdentityRoom {
     /** How many nodes share this machine's memory and disk. */
@@ -26,6 +26,9 @@ public final class IdentityRoom {
     private static final long BYTES_EACH = 4;
     /** A new log inherits all its parent's identities, and then neither forgets any for a while. */
     private static final double GROWTH_IN_A_SPLIT = 2.25;
+
+    /** The rest of the limit lasts until the stores have made room. */
+    private static final double SPILLS_FROM = 0.97;
 
     private static final long WARN_EVERY_MS = TimeUnit.MINUTES.toMillis(1);
     /** What is forgotten never comes back, so a shorter lack of disk costs at worst a delay of events. */
@@ -37,7 +40,7 @@ public final class IdentityRoom {
      * @param memoryBytes of the machine
      * @param heapBytes of each node
      */
-    record Machine(long memoryBytes, long heapBytes, int nodes) {
+    record Machine(long memoryBytes, long heapBytes, int cores, int nodes) {
         /** A node's share of what the heaps leave, less a reserve for the rest of the JVMs, the workers and the kernel. */
         long spareBytes() {
             long reserve = (1L << 30) + memoryBytes / 6;
@@ -58,8 +61,10 @@ public final class IdentityRoom {
     // Tests make these small.
     private final long mostMemoryBytes = Long.getLong("switchyard.longMemoryBytes", Long.MAX_VALUE);
     private final long mostDiskBytes = Long.getLong("switchyard.longMemoryDiskBytes", Long.MAX_VALUE);
+    private final int mostSweptVolumes = Integer.getInteger("switchyard.sweptVolumes", Integer.MAX_VALUE);
     private volatile Memory state = Memory.SPARE;
     private volatile Heartbeat.Remembered remembered = Heartbeat.Remembered.ALL;
+    private boolean spills;
     private long warnAtMs = Long.MIN_VALUE;
 
     public IdentityRoom() {
@@ -68,6 +73,7 @@ public final class IdentityRoom {
                         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                                 .getTotalMemorySize(),
                         Runtime.getRuntime().maxMemory(),
+                        Runtime.getRuntime().availableProcessors(),
                         Math.max(1, Integer.getInteger(NEIGHBOURS_PROPERTY, 1))),
                 Loop::nowMs);
     }
@@ -102,6 +108,7 @@ public final class IdentityRoom {
 
     /** It goes by their number, since a table keeps its size for a while after they have expired. */
     public void look(long needed, int replicas) {
+        spills = needed > SPILLS_FROM * limit && mostSweptVolumes > 0;
         long arriving = Heartbeat.MOVES_INTO_A_NODE * needed / Math.max(1, replicas);
         if (needed + arriving > limit) {
             state = needed > limit ? Memory.FULL : Memory.TIGHT;
@@ -138,7 +145,16 @@ public final class IdentityRoom {
         return new Allowance(
                 rememberS,
                 firstBeyond(Math.min(memoryBytes, mostMemoryBytes), newestFirst, Holdings.Spare::memoryBytes),
-                firstBeyond(Math.min(diskBytes, mostDiskBytes), newestFirst, Holdings.Spare::diskBytes));
+                firstBeyond(Math.min(diskBytes, mostDiskBytes), newestFirst, Holdings.Spare::diskBytes),
+                sweptVolumes(stores),
+                spills);
+    }
+
+    /** Searching the disk for every event may take half of the cores, were this node to lead all its logs. */
+    private int sweptVolumes(List<Holdings> stores) {
+        double threadsEach =
+                stores.stream().mapToDouble(Holdings::threadsPerVolume).sum();
+        return (int) Math.min(mostSweptVolumes, machine.cores / 2.0 / machine.nodes / threadsEach);
     }
 
     private static long sum(List<Holdings.Spare> parts, ToLongFunction<Holdings.Spare> bytes) {

@@ -18,7 +18,7 @@ class IdentityRoomTest {
     private static final long GIB = 1L << 30;
     private static final Disk EMPTY_DISK = new Disk(400 * GIB, 390 * GIB);
 
-    /** Two stores, with a volume of 1 GiB in memory and 10 on disk closed at each second from 1 to 12. */
+    /** Two stores, with a volume of 1 GiB in memory and 10 on disk closed at each second from 1 to 12. Sweeping one takes an eighth of a thread. */
     private static final List<Holdings> STORES = List.of(volumesFrom(1), volumesFrom(2));
 
     private static Holdings volumesFrom(long firstS) {
@@ -27,7 +27,8 @@ class IdentityRoomTest {
                         .mapToObj(i -> new Holdings.Spare(firstS + 2 * i, GIB, 10 * GIB))
                         .toList(),
                 0,
-                0);
+                0,
+                0.125);
     }
 
     @ParameterizedTest
@@ -42,7 +43,7 @@ class IdentityRoomTest {
         "1001, 100, FULL"
     })
     void aNodeTakesReplicasOnlyWhileTwoMoreWouldFit(long identities, int replicas, Memory expected) {
-        IdentityRoom room = new IdentityRoom(new Machine(40_000, 0, 1), () -> 0);
+        IdentityRoom room = new IdentityRoom(new Machine(40_000, 0, 12, 1), () -> 0);
         assertThat(room.limit()).isEqualTo(1000);
         room.look(identities, replicas);
         assertThat(room.state()).isEqualTo(expected);
@@ -50,12 +51,21 @@ class IdentityRoomTest {
 
     @Test
     void theOldestOfAnyStoreGoBeyondATenthOfMemoryAndAQuarterOfTheDisk() {
-        assertThat(room(1).allow(60, STORES, 13 * GIB, EMPTY_DISK)).isEqualTo(new Allowance(60, 6, 2));
+        assertThat(room(1).allow(60, STORES, 13 * GIB, EMPTY_DISK)).isEqualTo(new Allowance(60, 6, 2, 24));
+    }
+
+    @Test
+    void justBeforeItIsFullEvenWhatLatenessNeedsGoesToDisk() {
+        IdentityRoom room = room(1);
+        room.look(room.limit() * 96 / 100, 3);
+        assertThat(room.allow(60, STORES, 0, EMPTY_DISK).spills()).isFalse();
+        room.look(room.limit() * 98 / 100, 3);
+        assertThat(room.allow(60, STORES, 0, EMPTY_DISK).spills()).isTrue();
     }
 
     @Test
     void nodesOnOneMachineShareItsRoom() {
-        assertThat(room(3).allow(60, STORES, 13 * GIB, EMPTY_DISK)).isEqualTo(new Allowance(60, 10, 9));
+        assertThat(room(3).allow(60, STORES, 13 * GIB, EMPTY_DISK)).isEqualTo(new Allowance(60, 10, 9, 8));
         assertThat(3 * room(3).limit()).isLessThan(room(1).limit());
     }
 
@@ -79,7 +89,7 @@ class IdentityRoomTest {
     @Test
     void aDiskThatIsLowForAWhileCostsNoIdentityAndOneThatStaysLowCostsOnlyWhatHelps() {
         AtomicLong nowMs = new AtomicLong();
-        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 1), nowMs::get);
+        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 12, 1), nowMs::get);
         Disk full = new Disk(5000 * GIB, -200 * GIB);
         room.allow(60, STORES, 0, new Disk(5000 * GIB, 1000 * GIB));
 
@@ -92,7 +102,7 @@ class IdentityRoomTest {
 
     @Test
     void aNodeThatStartsOnALowDiskForgetsNothingAtOnce() {
-        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 1), () -> 0);
+        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 12, 1), () -> 0);
 
         assertThat(room.allow(60, STORES, 0, new Disk(5000 * GIB, -200 * GIB)).diskAfterS())
                 .isEqualTo(Long.MIN_VALUE);
@@ -101,7 +111,7 @@ class IdentityRoomTest {
     /** Of a node that has been running for an hour. */
     private static IdentityRoom room(int nodes) {
         AtomicLong nowMs = new AtomicLong();
-        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, nodes), nowMs::get);
+        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 12, nodes), nowMs::get);
         nowMs.set(3_600_000);
         return room;
     }

@@ -37,7 +37,9 @@ final class RealIdentityDisk implements IdentityDisk {
         Allowance allowance = new Allowance(
                 settings.latenessS() + machine.world.oneOf(MemoryIdentities.LONGER_S),
                 machine.world.oneOf(List.of(Long.MIN_VALUE, Long.MAX_VALUE)),
-                Long.MIN_VALUE);
+                Long.MIN_VALUE,
+                // One is searched for every event and the rest by time, so that both ways are taken.
+                1);
         host = new DiskIdentityStore.Host(
                 settings,
                 () -> allowance,

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps 96-bit fingerprints in files, and only short tags in memory: a tag that matches is confirmed on disk. The files
  * are also the cache that spares a restart from replaying the log. As room runs out, the oldest tags leave memory, and
- * are then searched on disk by an event's time. Later the oldest files are forgotten.
+ * are then searched on disk: for every event as far as there is time, and beyond that by an event's time. Later the oldest
+ * files are forgotten.
  */
 public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskIdentityStore.class);
@@ -69,6 +70,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final SegmentWriter writer;
     private final Screens screens;
     private final Screening screening;
+    private final SweepDepth depth;
     private final Finder finder;
     private final Forgetting forgetting;
     private final Upkeep upkeep;
@@ -83,6 +85,8 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private boolean forgettingDue;
     private boolean closed;
     private volatile Holdings holdings;
+    /** How many volumes were unswept when {@link #holdings} was made. */
+    private int unsweptTold;
 
     private DiskIdentityStore(Path folder, Recovered recovered, Host host) {
         this.folder = folder;
@@ -92,12 +96,15 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         writer = new SegmentWriter(folder, host.background, host.syncer);
         screens = new Screens(volumes, tail);
         screening = new Screening(screens, tail);
-        finder = new Finder(volumes, screens, screening, files, host.nanoTime);
-        forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files);
+        depth = new SweepDepth(volumes);
+        depth.allow(host.allowance.get().sweptVolumes());
+        finder = new Finder(volumes, screens, screening, depth, files, host.nanoTime);
+        forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files, depth);
         upkeep = new Upkeep(volumes, screens, writer, host.background, forgetting::retire);
         closedThrough = recovered.coveredThrough();
         openAfterIndex = closedThrough;
         holdings = forgetting.holdings();
+        unsweptTold = depth.unswept();
     }
 
     /**
@@ -169,6 +176,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         if ((tail.openCount() >= SEGMENT_ENTRIES || screens.awaitsSeal()) && identities.size() > 0) {
             seal(null);
         }
+        depth.added(identities.size());
         tail.add(identities.size(), new EventTimes(earliestS, latestS));
         tend();
     }
@@ -188,7 +196,21 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         if (!isLoaded()) {
             throw new IllegalStateException("the identities are not loaded yet");
         }
-        return finder.find(identities, timesNanos, found, (FileSearch) finished);
+        Search search = finder.find(identities, timesNanos, found, (FileSearch) finished);
+        fitDepth();
+        return search;
+    }
+
+    private void fitDepth() {
+        depth.allow(host.allowance.get().sweptVolumes());
+        if (depth.unswept() != unsweptTold) {
+            tellHoldings();
+        }
+    }
+
+    private void tellHoldings() {
+        holdings = forgetting.holdings();
+        unsweptTold = depth.unswept();
     }
 
     @Override
@@ -209,7 +231,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     @Override
     public void olderReleaseStoppedBy(long logTimeS) {
         forgetting.date(logTimeS);
-        holdings = forgetting.holdings();
+        tellHoldings();
     }
 
     @Override
@@ -233,6 +255,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     @Override
     public void forget(long served, long logTimeS) {
         requireOpen();
+        depth.served(served - forgetting.served());
         forgetting.advance(served, logTimeS);
         forgettingDue = true;
         upkeep.look();
@@ -258,8 +281,9 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         if (forgettingDue && !upkeep.isBusy()) {
             forgettingDue = false;
             forgetting.keepWithin(host.allowance.get());
-            holdings = forgetting.holdings();
+            tellHoldings();
         }
+        fitDepth();
         upkeep.startNext(forgetting.served(), host.settings.logs());
     }
 
@@ -340,14 +364,14 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         return volumes.entries() + tail.openCount();
     }
 
-    /** How many it finds whatever their time. */
+    /** How many it finds without searching the disk for each event. */
     public long sizeInMemory() {
-        return (isLoaded() ? volumes.entriesInMemory() : forgetting.neededEntries()) + tail.openCount();
+        return (isLoaded() ? volumes.entriesInMemory() : forgetting.neededEntriesInMemory()) + tail.openCount();
     }
 
     /** How many {@code lateness} needs in memory. */
     public long neededSize() {
-        return forgetting.neededEntries() + tail.openCount();
+        return forgetting.neededEntriesInMemory() + tail.openCount();
     }
 
     /** On and off the heap, with a table that is being built, and without the operating system's cache of the files. */

@@ -13,11 +13,11 @@ final class FileSearch implements IdentityLookup.Search {
     private record Read(Haystack where, int identity, long high, int low) {}
 
     private final List<Read> reads = new ArrayList<>();
-    private final List<Read> hits = new ArrayList<>();
-    private final int identities;
+    private final boolean[] hits;
     private final long throughSerial;
     private final long retirements;
     private final LongSupplier nanoTime;
+    private @Nullable Sweep sweep;
     private long nanos;
     private @Nullable UncheckedIOException failure;
 
@@ -27,13 +27,24 @@ final class FileSearch implements IdentityLookup.Search {
      */
     FileSearch(int identities, long throughSerial, long retirements, LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
-        this.identities = identities;
+        hits = new boolean[identities];
         this.throughSerial = throughSerial;
         this.retirements = retirements;
     }
 
     void add(Haystack where, Fingerprints all, int identity) {
         reads.add(new Read(where, identity, all.high(identity), (int) all.low(identity)));
+    }
+
+    /** It follows the reads, so an identity that they find costs it nothing. */
+    void add(Sweep wanted, boolean[] found) {
+        sweep = wanted;
+        System.arraycopy(found, 0, hits, 0, hits.length);
+    }
+
+    @Nullable
+    Sweep sweep() {
+        return sweep;
     }
 
     int size() {
@@ -48,6 +59,9 @@ final class FileSearch implements IdentityLookup.Search {
     public void run() {
         try (OpenFiles files = new OpenFiles()) {
             read(files);
+            if (sweep != null) {
+                sweep.run(hits, files, nanoTime);
+            }
         } catch (UncheckedIOException e) {
             failure = e;
         }
@@ -55,12 +69,8 @@ final class FileSearch implements IdentityLookup.Search {
 
     void read(OpenFiles files) {
         long startNanos = nanoTime.getAsLong();
-        boolean[] found = new boolean[identities];
         for (Read read : reads) {
-            if (!found[read.identity] && read.where.contains(read.high, read.low, files)) {
-                found[read.identity] = true;
-                hits.add(read);
-            }
+            hits[read.identity] = hits[read.identity] || read.where.contains(read.high, read.low, files);
         }
         nanos = nanoTime.getAsLong() - startNanos;
     }
@@ -82,6 +92,8 @@ final class FileSearch implements IdentityLookup.Search {
     }
 
     void report(boolean[] found) {
-        hits.forEach(hit -> found[hit.identity] = true);
+        for (int i = 0; i < hits.length; i++) {
+            found[i] |= hits[i];
+        }
     }
 }

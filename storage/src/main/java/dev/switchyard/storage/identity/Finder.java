@@ -20,13 +20,14 @@ final class Finder {
     /** Ten times what a read from the page cache takes. */
     private static final long SLOW_READ_NANOS = 50_000;
     /** So that one pause of the thread is not taken for a slow disk. */
-    private static final long LONGEST_COUNTED_NANOS = 1_000_000;
+    static final long LONGEST_COUNTED_NANOS = 1_000_000;
 
     private static final int AVERAGED_SEARCHES = 32;
 
     private final Volumes volumes;
     private final Screens screens;
     private final Screening screening;
+    private final SweepDepth depth;
     private final OpenFiles files;
     private final LongSupplier nanoTime;
     private final Probes probes = new Probes();
@@ -35,7 +36,14 @@ final class Finder {
 
     private long usualReadNanos;
 
-    Finder(Volumes volumes, Screens screens, Screening screening, OpenFiles files, LongSupplier nanoTime) {
+    Finder(
+            Volumes volumes,
+            Screens screens,
+            Screening screening,
+            SweepDepth depth,
+            OpenFiles files,
+            LongSupplier nanoTime) {
+        this.depth = depth;
         this.nanoTime = nanoTime;
         this.volumes = volumes;
         this.screens = screens;
@@ -47,6 +55,10 @@ final class Finder {
     FileSearch find(Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable FileSearch finished) {
         Arrays.fill(found, 0, identities.size(), false);
         long searchedSerial = -1;
+        Sweep ran = finished == null ? null : finished.sweep();
+        if (ran != null) {
+            depth.ran(ran);
+        }
         if (finished != null && finished.isComplete(volumes.retirements())) {
             report(finished, found);
             searchedSerial = finished.throughSerial();
@@ -54,9 +66,11 @@ final class Finder {
         FileSearch search =
                 new FileSearch(identities.size(), volumes.tabledThroughSerial(), volumes.retirements(), nanoTime);
         List<Volume> old = onDiskFor(identities, timesNanos, found, searchedSerial);
+        List<Volume> swept = sweptAfter(searchedSerial);
+        boolean onDisk = !old.isEmpty() || !swept.isEmpty();
         places = places.length < identities.size() ? new int[2 * identities.size()] : places;
         boolean slow = usualReadNanos > SLOW_READ_NANOS && searchedSerial < 0;
-        int suspects = screening.screen(identities, found, old.isEmpty() && !slow, places);
+        int suspects = screening.screen(identities, found, !onDisk && !slow, places);
         probe(identities, suspects, found, searchedSerial, search);
         int fromMemory = search.size();
         for (Volume volume : old) {
@@ -66,11 +80,14 @@ final class Finder {
                 }
             }
         }
+        if (!swept.isEmpty()) {
+            search.add(new Sweep(swept, depth.needed(), identities), found);
+        }
         boolean many =
                 searchedSerial < 0 && fromMemory > Math.max(PROMPT_READS, identities.size() / EVENTS_PER_PROMPT_READ);
-        if (slow && search.size() == 0) {
+        if (slow && !onDisk && search.size() == 0) {
             return find(identities, timesNanos, found, search);
-        } else if (slow || many || !old.isEmpty()) {
+        } else if (slow || many || onDisk) {
             // A search stands alone, so one that a volume has outrun by leaving memory starts again.
             return searchedSerial < 0 ? search : find(identities, timesNanos, found, null);
         }
@@ -111,7 +128,16 @@ final class Finder {
         }
     }
 
-    /** The volumes on disk that must be searched. Oldest first, since most events are accepted just after their time. */
+    private List<Volume> sweptAfter(long searchedSerial) {
+        List<Volume> swept = depth.swept();
+        return swept.isEmpty()
+                ? swept
+                : swept.stream()
+                        .filter(volume -> volume.last().serial() > searchedSerial)
+                        .toList();
+    }
+
+    /** The volumes on disk that must be searched by time. Oldest first, since most events are accepted just after their time. */
     private List<Volume> onDiskFor(Fingerprints identities, long[] timesNanos, boolean[] found, long searchedSerial) {
         if (volumes.onDisk().isEmpty()) {
             return List.of();

@@ -8,16 +8,28 @@ import java.util.Objects;
 
 /** Decides what leaves a store's memory and its disk, oldest first, and keeps the record of what has. */
 final class Forgetting {
+    /** Each costs every event about 3 µs, so with more a node would do little else. */
+    private static final int MOST_SPILLED_VOLUMES = 16;
+
     private final Settings settings;
     private final Volumes volumes;
     private final SegmentWriter writer;
     private final OpenFiles files;
+    private final SweepDepth depth;
     private Extent extent;
     private long served;
     private long timeS;
     private long expiredEntries;
+    private long spilledEntries;
 
-    Forgetting(Settings settings, Volumes volumes, Extent extent, SegmentWriter writer, OpenFiles files) {
+    Forgetting(
+            Settings settings,
+            Volumes volumes,
+            Extent extent,
+            SegmentWriter writer,
+            OpenFiles files,
+            SweepDepth depth) {
+        this.depth = depth;
         this.settings = settings;
         this.volumes = volumes;
         this.extent = extent;
@@ -44,6 +56,11 @@ final class Forgetting {
         return volumes.entries() - expiredEntries;
     }
 
+    /** How many of those are in memory, or will be once it has loaded. */
+    long neededEntriesInMemory() {
+        return neededEntries() - spilledEntries;
+    }
+
     /** A replay passes counts that the files are already beyond. */
     void advance(long servedNow, long logTimeS) {
         served = Math.max(served, servedNow);
@@ -52,7 +69,15 @@ final class Forgetting {
     }
 
     void countExpired() {
-        expiredEntries = Segment.entries(expired());
+        List<Segment> expired = expired();
+        expiredEntries = Segment.entries(expired);
+        depth.expiredThrough(
+                expired.isEmpty()
+                        ? extent.forgottenThrough()
+                        : endOf(expired.get(expired.size() - 1)).index());
+        List<Segment> onDisk = volumes.oldest(
+                segment -> segment.generationEnd() != null && endOf(segment).index() <= extent.onDiskThrough());
+        spilledEntries = Math.max(0, Segment.entries(onDisk) - expiredEntries);
     }
 
     private List<Segment> expired() {
@@ -88,6 +113,9 @@ final class Forgetting {
             forget(forgotten);
         }
         leaveMemory(expired.size() - forgotten.size(), allowance);
+        if (allowance.spills() && extent.isDated() && depth.needed() < MOST_SPILLED_VOLUMES) {
+            spill();
+        }
         countExpired();
     }
 
@@ -115,13 +143,30 @@ final class Forgetting {
                 return;
             }
             if (volume.isInMemory()) {
-                volume.close();
-                volume.segments().forEach(Segment::dropDirectory);
-                volumes.changed();
-                extent = extent.leftMemory(end);
-                retire(List.of());
+                leaveMemory(volume);
             }
         }
+    }
+
+    /** One a generation keeps up with the growth, and leaves the node time to say that it is enough. */
+    private void spill() {
+        for (Volume volume : volumes.tabled()) {
+            if (volume.last().generationEnd() == null) {
+                return;
+            }
+            leaveMemory(volume);
+            if (depth.needed() > 0) {
+                return;
+            }
+        }
+    }
+
+    private void leaveMemory(Volume volume) {
+        volume.close();
+        volume.segments().forEach(Segment::dropDirectory);
+        volumes.changed();
+        extent = extent.leftMemory(endOf(volume.last()));
+        retire(List.of());
     }
 
     /** Records the extent, and deletes the files. */
@@ -145,10 +190,26 @@ final class Forgetting {
             spare.add(
                     new Holdings.Spare(closedAtS, whole && volume.isInMemory() ? volume.memoryBytes() : 0, diskBytes));
         }
+        double threads = depth.threadsPerVolume((double) neededEntries() / Math.max(1, settings.latenessS()));
         // Times that an older release did not store are known once the partition has had a leader.
         return extent.rememberedSinceS() == Extent.UNKNOWN_S
-                ? new Holdings(spare, timeS, timeS)
-                : new Holdings(spare, extent.rememberedSinceS(), extent.forgottenThroughS());
+                ? new Holdings(spare, timeS, timeS, threads)
+                : new Holdings(
+                        spare, Math.min(extent.rememberedSinceS(), sweptSinceS()), extent.forgottenThroughS(), threads);
+    }
+
+    /** The identities that were accepted from this log time on are in memory, or in a volume that is swept. */
+    private long sweptSinceS() {
+        if (depth.unswept() > 0) {
+            return endOf(volumes.onDisk().get(depth.unswept() - 1).last()).closedAtS();
+        }
+        if (extent.forgottenThrough() < 0 && extent.forgottenThroughS() == Long.MIN_VALUE) {
+            return 0;
+        }
+        // When the last forgotten generation closed is not stored, so the next one stands in.
+        return volumes.onDisk().isEmpty()
+                ? Long.MAX_VALUE
+                : endOf(volumes.onDisk().get(0).segments().get(0)).closedAtS();
     }
 
     private static Segment.End endOf(Segment segment) {

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A run of segments with one table of tags, which is built at once and never changes. While the table is in memory it is
- * searched for every event, and after that the volume is searched on disk, only for events of its times.
+ * searched for every event, and after that the volume is searched on disk: by a {@link Sweep}, or only for events of its times.
  */
 final class Volume implements Haystack, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Volume.class);

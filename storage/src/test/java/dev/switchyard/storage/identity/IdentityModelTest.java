@@ -59,7 +59,9 @@ class IdentityModelTest {
     }
 
     private static Allowance anyAllowance(long nowS, SplittableRandom random) {
-        return new Allowance(random.nextInt(300), nowS - random.nextInt(60), nowS - random.nextInt(300));
+        int swept = List.of(0, 1, 3, Integer.MAX_VALUE).get((int) (nowS % 4));
+        return new Allowance(
+                random.nextInt(300), nowS - random.nextInt(60), nowS - random.nextInt(300), swept, nowS % 3 == 0);
     }
 
     private DiskIdentityStore open(int replica) throws IOException {

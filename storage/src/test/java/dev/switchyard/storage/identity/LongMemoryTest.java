@@ -37,7 +37,7 @@ class LongMemoryTest {
 
     @Test
     void withRoomAnIdentityIsFoundWhateverItsTimeUntilRememberHasPassed() throws IOException {
-        allowance = new Allowance(50, Long.MIN_VALUE, Long.MIN_VALUE);
+        allowance = new Allowance(50, Long.MIN_VALUE, Long.MIN_VALUE, 0);
         try (DiskIdentityStore store = open("a", null, -1)) {
             Model.Entry first = fill(store, 1, 100);
             fill(store, 50, 100);
@@ -78,6 +78,91 @@ class LongMemoryTest {
     }
 
     @Test
+    void whatHasLeftMemoryIsFoundWithANewTimeAlsoAfterARestart() throws IOException {
+        Model.Entry first;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            first = fill(store, 1, 5000);
+            fill(store, UNTIL_MERGED, 5000);
+            allowance = sweeping(Integer.MAX_VALUE);
+            fill(store, 60, 5000);
+            assertThat(store.sizeInMemory()).isLessThan(store.size() / 3);
+            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(5000);
+        }
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(5000);
+            assertThat(store.holdings().rememberedSinceS()).isZero();
+            model.check(store);
+        }
+    }
+
+    @Test
+    void itSaysFromWhenANewTimeIsCaughtAndGoesFurtherBackOnceThereIsTime() throws IOException {
+        allowance = sweeping(2);
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 12, 100);
+            assertThat(store.holdings().rememberedSinceS()).isEqualTo(4);
+            assertThat(Model.count(store, model.log.get(4).ids(), NEW_TIME_S)).isEqualTo(100);
+            assertThat(Model.count(store, model.log.get(3).ids(), NEW_TIME_S)).isZero();
+
+            allowance = sweeping(6);
+            fill(store, 1, 0);
+            fill(store, 1, 0);
+            assertThat(store.holdings().rememberedSinceS()).isEqualTo(2);
+            model.check(store);
+        }
+    }
+
+    @Test
+    void aSweepOfASlowDiskEndsInSecondsAndTheStoreSaysHowFarItGot() throws IOException {
+        AtomicLong clock = new AtomicLong();
+        AtomicLong stepNanos = new AtomicLong(50_000_000);
+        allowance = sweeping(Integer.MAX_VALUE);
+        var host = Model.host(() -> allowance, Runnable::run, () -> clock.addAndGet(stepNanos.get()));
+        try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
+            Model.Entry first = fill(store, 1, 1024);
+            fill(store, 15, 1024);
+            double threads = store.holdings().threadsPerVolume();
+            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isZero();
+            assertThat(store.holdings().rememberedSinceS()).isEqualTo(8);
+
+            stepNanos.set(0);
+            fill(store, 1, 1024);
+            assertThat(store.holdings().threadsPerVolume()).isGreaterThan(4 * threads);
+            fill(store, 3, 1024);
+            assertThat(store.holdings().rememberedSinceS()).isZero();
+            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(1024);
+        }
+    }
+
+    @Test
+    void withNoMemoryForThemIdentitiesThatLatenessNeedsAreFoundOnDiskHoweverSlowAlsoAfterARestart() throws IOException {
+        AtomicLong clock = new AtomicLong();
+        allowance = new Allowance(0, Long.MAX_VALUE, Long.MAX_VALUE, 0, true);
+        var host = Model.host(() -> allowance, Runnable::run, () -> clock.addAndGet(60_000_000));
+        Model.Entry first;
+        try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
+            first = model.append(1024, true, 100);
+            Model.apply(first, store);
+            for (int i = 1; i < 19; i++) {
+                Model.apply(model.append(1024, true, 100), store);
+            }
+            assertThat(store.neededSize()).as("beyond 16 volumes").isEqualTo(3 * 1024);
+            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(1024);
+        }
+        allowance = Model.LATENESS_ONLY;
+        try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
+            assertThat(store.neededSize()).isEqualTo(3 * 1024);
+            store.load(Runnable::run);
+            assertThat(store.sizeInMemory()).isEqualTo(3 * 1024);
+            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(1024);
+        }
+    }
+
+    private static Allowance sweeping(int volumes) {
+        return new Allowance(Allowance.FOR_EVER_S, Long.MAX_VALUE, Long.MIN_VALUE, volumes);
+    }
+
+    @Test
     void aFlippedBitInATableOnDiskIsThrownAndThenItsSegmentsAreSearchedWithoutIt() throws IOException {
         Model.Entry first;
         try (DiskIdentityStore store = open("a", null, -1)) {
@@ -100,6 +185,7 @@ class LongMemoryTest {
     }
 
     private void assertOnDiskOnly(DiskIdentityStore store, Model.Entry old) {
+        model.replay(-1, store); // Only the log tells a store that has started what lateness still needs.
         assertThat(Model.count(store, old.ids(), old.timeS())).isEqualTo(5000);
         assertThat(Model.count(store, old.ids(), NEW_TIME_S)).isZero();
         assertThat(store.sizeInMemory()).isLessThan(store.size() / 3);
@@ -109,7 +195,7 @@ class LongMemoryTest {
 
     @Test
     void noAllowanceTakesWhatLatenessNeeds() throws IOException {
-        allowance = new Allowance(0, Long.MAX_VALUE, Long.MAX_VALUE);
+        allowance = new Allowance(0, Long.MAX_VALUE, Long.MAX_VALUE, 0);
         try (DiskIdentityStore store = open("a", null, -1)) {
             fill(store, 40, 5000);
             assertThat(store.sizeInMemory()).isEqualTo(30_000);

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 /** A partition's log, and what a store that replays it must and must not answer. Log time is the count of generations. */
 final class Model {
     static final Settings SETTINGS = Settings.of(List.of(60L), 5, 7000, 2, 1);
-    static final Allowance LATENESS_ONLY = new Allowance(0, Long.MIN_VALUE, Long.MIN_VALUE);
-    static final Allowance ALL_ON_DISK = new Allowance(Allowance.FOR_EVER_S, Long.MAX_VALUE, Long.MIN_VALUE);
+    static final Allowance LATENESS_ONLY = new Allowance(0, Long.MIN_VALUE, Long.MIN_VALUE, 0);
+    static final Allowance ALL_ON_DISK = new Allowance(Allowance.FOR_EVER_S, Long.MAX_VALUE, Long.MIN_VALUE, 0);
 
     private static final long OTHER_TIME_S = 1_000_000;
 
@@ -73,6 +73,7 @@ final class Model {
         if (!store.covers(entry.index())) {
             store.add(fingerprints(entry.ids()), entry.timeS(), entry.timeS());
         }
+        store.olderReleaseStoppedBy(0);
         if (entry.closes()) {
             store.closeGeneration(entry.index(), entry.keepThrough(), entry.served());
             store.forget(entry.served(), entry.served());
@@ -95,7 +96,9 @@ final class Model {
             keepThrough = entry.closes() ? entry.keepThrough() : keepThrough;
             List<Id> asked = sample(entry.ids());
             if (keepThrough >= served || entry.loggedAtS() >= store.holdings().rememberedSinceS()) {
-                assertThat(count(store, asked, OTHER_TIME_S)).as("in memory").isEqualTo(asked.size());
+                assertThat(count(store, asked, OTHER_TIME_S))
+                        .as("whatever its time")
+                        .isEqualTo(asked.size());
             }
             if (entry.timeS() > store.forgottenThroughS()) {
                 assertThat(count(store, asked, entry.timeS())).as("by time").isEqualTo(asked.size());

@@ -36,6 +36,16 @@ public record ClockTrouble(boolean stopped, long clocksAheadMs, String message) 
                         + CONFIRM.formatted(clocks));
     }
 
+    static ClockTrouble disputedAtFounding(long byMs, Instant clocks) {
+        return new ClockTrouble(
+                true,
+                0,
+                STOPPED
+                        + ": it cannot begin while most nodes' wall clocks are %s ahead of another's, and none of them is synchronized. "
+                                .formatted(span(byMs))
+                        + CONFIRM.formatted(clocks));
+    }
+
     static ClockTrouble aheadOfClocks(long byMs) {
         return new ClockTrouble(
                 true,

@@ -40,11 +40,13 @@ public final class ClusterClock {
      * What nodes have said.
      *
      * @param clocksMs the timekeepers' wall clocks
+     * @param slowestMs the slowest of all nodes' wall clocks
      * @param witnessesMs the time by each node's witness
      * @param synchronizedMs the wall clocks that their kernels call synchronized
      * @param complete whether every node has had time to speak
      */
-    public record Readings(List<Long> clocksMs, List<Long> witnessesMs, List<Long> synchronizedMs, boolean complete) {}
+    public record Readings(
+            List<Long> clocksMs, long slowestMs, List<Long> witnessesMs, List<Long> synchronizedMs, boolean complete) {}
 
     /** A replica that does not lead keeps time by the ticks, in case it comes to lead with too few clocks. */
     public void sawTick(long tickS, long nowMs) {
@@ -63,7 +65,9 @@ public final class ClusterClock {
             offsetMs = OptionalLong.of(witnessed(readings));
         } else if (logTimeS > 0 && votedMs.isPresent() && votedMs.getAsLong() - loggedMs > longestOutageMs(readings)) {
             trouble = ClockTrouble.longOutage(votedMs.getAsLong() - loggedMs, voted(nowMs));
-        } else if (votedMs.isPresent() && (readings.complete() || logTimeS == 0)) {
+        } else if (logTimeS == 0 && votedMs.isPresent() && isDisputed(readings)) {
+            trouble = ClockTrouble.disputedAtFounding(votedMs.getAsLong() - readings.slowestMs(), voted(nowMs));
+        } else if (votedMs.isPresent() && readings.complete()) {
             offsetMs = votedMs;
         }
         basis = ClockNews.Basis.GUESS;
@@ -75,6 +79,12 @@ public final class ClusterClock {
     /** Once every machine has restarted, a hardware clock that holds local time looks like an outage of hours. */
     private long longestOutageMs(Readings readings) {
         return isNear(votedMs.getAsLong(), readings.synchronizedMs()) ? UNVOUCHED_MS : UNSYNCHRONIZED_MS;
+    }
+
+    /** With no time to go by, most clocks being fast looks like one being slow. But only the first cannot be put right later. */
+    private boolean isDisputed(Readings readings) {
+        return votedMs.getAsLong() - UNSYNCHRONIZED_MS > readings.slowestMs()
+                && !isNear(votedMs.getAsLong(), readings.synchronizedMs());
     }
 
     /** The vote of the clocks that have not jumped, or else the witnesses' own time. */

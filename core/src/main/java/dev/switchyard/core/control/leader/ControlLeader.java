@@ -13,6 +13,7 @@ import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.balance.LeaderBalancer;
 import dev.switchyard.core.control.balance.LoadHistory;
 import dev.switchyard.core.control.balance.LogSplitter;
+import dev.switchyard.core.control.balance.Recall;
 import dev.switchyard.core.control.balance.ReplicaBalancer;
 import dev.switchyard.core.control.balance.ReplicaInstruction;
 import dev.switchyard.core.control.clock.ClockNews;
@@ -211,6 +212,15 @@ public final class ControlLeader {
     /** The reply comes at most once, and not at all if this leader is deposed first. */
     public void execute(Request request, Consumer<Outcome> reply, long nowMs) {
         this.nowMs = nowMs;
+        if (state.timeS() == 0 && request.command() instanceof Command.ConfirmTime confirmed) {
+            // No command can be logged before the first tick, which may be waiting for this one.
+            String objection = clock.objection(confirmed.time(), nowMs);
+            if (objection != null) {
+                reply.accept(Outcome.refused(objection));
+                return;
+            }
+            clock.confirm(confirmed.time(), nowMs);
+        }
         desk.take(request, reply);
     }
 
@@ -263,6 +273,7 @@ public final class ControlLeader {
         clock.vote(
                 new ClusterClock.Readings(
                         clocksMs,
+                        census.slowestClockMs(),
                         census.witnessesMs(),
                         census.synchronizedClocksMs(nowMs),
                         census.complete(roster, nowMs)),
@@ -296,8 +307,21 @@ public final class ControlLeader {
     }
 
     private void handOver() {
+        long firstTickS = state.timeline.runs().isEmpty()
+                ? 0
+                : state.timeline.runs().get(0).firstS();
+        long wantedSinceS =
+                Math.max(firstTickS, state.timeS() - state.config.retention().rememberS());
+        Recall recall = new Recall(census, wantedSinceS, state.timeS(), nowMs);
         Map<String, List<ReplicaInstruction>> planned = new LeaderBalancer(
-                        charter.settings(), state.timeS(), state.roster, census, history, desk.awaitsPatch(), nowMs)
+                        charter.settings(),
+                        state.timeS(),
+                        state.roster,
+                        census,
+                        history,
+                        recall,
+                        desk.awaitsPatch(),
+                        nowMs)
                 .plan();
         if (nowMs >= errandsEndMs) {
             errands.clear();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Decoder;
 import java.time.Duration;
@@ -193,6 +194,63 @@ class LogTimeTest {
                 .map(entry -> Change.read(new Decoder(entry)))
                 .isNotEmpty()
                 .noneMatch(Change.Tick.class::isInstance);
+    }
+
+    @Test
+    void mostClocksBeingFastAtTheFoundingSealsNothingAndTimeBeginsOnceTheyArePutRight() {
+        rig.unsynchronized.addAll(List.of("n0", "n1"));
+        rig.skewMs.putAll(Map.of("n0", 2 * HOUR_MS, "n1", 2 * HOUR_MS));
+        foundAgain();
+        rig.down.add("n2");
+        rig.run(10);
+        assertThat(rig.state.timeS()).isZero();
+        assertThat(rig.status().warnings()).anyMatch(warning -> warning.contains("cannot begin while"));
+
+        setAllClocks(rig, 0);
+        rig.run(2);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void theFoundingWaitsAMomentForAClockThatHasYetToSpeak() {
+        rig.unsynchronized.addAll(rig.nodes.keySet());
+        rig.skewMs.putAll(Map.of("n0", 2 * HOUR_MS, "n1", 2 * HOUR_MS));
+        rig.down.add("n2");
+        foundAgain();
+        rig.down.clear();
+        rig.run(10);
+        assertThat(rig.state.timeS()).isZero();
+    }
+
+    @Test
+    void oneSlowClockAtTheFoundingIsOutvotedByASynchronizedOne() {
+        rig.unsynchronized.addAll(List.of("n1", "n2"));
+        rig.skewMs.put("n2", -2 * HOUR_MS);
+        foundAgain();
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void withNoneSynchronizedTheOperatorSettlesTheFoundingTime() {
+        rig.unsynchronized.addAll(rig.nodes.keySet());
+        rig.skewMs.put("n2", -2 * HOUR_MS);
+        foundAgain();
+        assertThat(rig.refused(new Command.ConfirmTime(Instant.ofEpochSecond(rig.realS() - 7200))))
+                .contains("clocks say");
+        assertThat(rig.state.timeS()).isZero();
+
+        rig.done(new Command.ConfirmTime(Instant.ofEpochSecond(rig.realS())));
+        rig.run(5);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    private void foundAgain() {
+        rig.state = ControlState.founding(rig.charter);
+        rig.witnesses.clear();
+        rig.clock = new ClusterClock();
+        rig.leader = new ControlLeader(
+                rig.charter, rig.state, rig.clock, (entry, onDoubt) -> rig.uncommitted.add(entry), rig.nowMs);
+        rig.run(2);
     }
 
     @Test

@@ -66,6 +66,7 @@ final class Rig {
     final Set<String> lowDisks = new HashSet<>();
     final Map<String, Heartbeat.Memory> memories = new HashMap<>();
     final Map<String, Heartbeat.Strain> strains = new HashMap<>();
+    final Map<String, Long> forgottenThroughS = new HashMap<>();
     final Map<String, Long> diskBytes = new HashMap<>();
     final Map<GroupId, Long> replicaBytes = new HashMap<>();
     final List<ReplicaInstruction> handovers = new ArrayList<>();
@@ -287,7 +288,7 @@ final class Rig {
                                 workers(name),
                                 disk(name),
                                 memories.getOrDefault(name, Heartbeat.Memory.SPARE),
-                                Heartbeat.Remembered.ALL,
+                                new Heartbeat.Remembered(0, forgottenThroughS.getOrDefault(name, -1L) + 1),
                                 strain(name),
                                 warmingUp.contains(name),
                                 List.of(),

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Two of three clocks are two hours fast at the founding, and are then put right. Log time stays ahead, so present events are too late.
+"""All three clocks are two hours fast at the founding, and are then put right. Log time stays ahead, so present events are too late.
 
 --control has right clocks."""
 from nodes import *
 
 class Skewed(Cluster):
-    fast = () if CONTROL else (1, 2)
+    fast = () if CONTROL else (1, 2, 3)
     def start(self, n, *more): super().start(n, *more, *(["--clock-offset", "+2h"] if n in self.fast else []))
 
 def main():

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""An identity that has left memory is found on disk only by its first time, so a resend with a new time counts again.
+"""A node that is too busy to search its disk for every event finds an old identity only by its first time, so a resend with a new time counts again.
 
-A setting leaves the nodes no memory for identities beyond lateness. --control resends with the first time."""
+Settings leave the nodes no memory for identities beyond lateness, and no time to search. --control resends with the first time."""
 from nodes import *
 
 def main():
     c = Cluster("--windows", "2s", "--lateness", "8s", "--max-future", "1s", "--grace", "1s", "--logs", "1", heap="512m")
-    c.env["SWITCHYARD_JAVA_OPTS"] += " -Dswitchyard.longMemoryBytes=0"
+    c.env["SWITCHYARD_JAVA_OPTS"] += " -Dswitchyard.longMemoryBytes=0 -Dswitchyard.sweptVolumes=0"
     with c:
         c.send([event("warm")])
         time.sleep((2 - time.time()) % 10)  # Identities leave in spans of 10 s, and theirs must end well after they came.
