@@ -10,7 +10,7 @@ Found by the tester of the replication report's leads, a model.
 
 **Cost.** None.
 
-**Limit.** A snapshot is now replaced only if the machine's own check fails. One that passes its manifest and that check, and fails only its preparation, is opened again and again.
-No such file is known, and `LoadingTest` no longer covers one.
+**A regression.** The first fix replaced a snapshot only if a checksum failed. One that failed only its preparation would have been opened for ever, as a check of
+the changed tests, by a model, showed. No such file is known. Now a file in which the preparation meets damage twice counts as damaged. Once is not enough, since the machine's own copy may be the bad one.
 
-**Test.** `LoadingTest.aPreparationThatLacksDescriptorsIsRunAgainAndCostsNoSnapshot`.
+**Test.** In `LoadingTest`, `aPreparationThatLacksDescriptorsIsRunAgainAndCostsNoSnapshot` and `aSnapshotThatPassesItsChecksumsButNotThePreparationIsReplaced`.

@@ -14,7 +14,7 @@ public interface ReplicatedMachine {
     interface Preparation {
         /**
          * @throws IOException which counts as a call of {@link Replica#damaged} if it shows damage. After any other, it
-         *     is run again.
+         *     is run again. A {@link java.nio.file.FileSystemException} can name the snapshot's file that has the damage.
          */
         void run() throws IOException;
     }

@@ -3,8 +3,10 @@ package dev.switchyard.raft.host;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.raft.store.ReplicaFolder;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -67,6 +69,9 @@ final class Loading {
                 return;
             } catch (IOException | UncheckedIOException e) {
                 if (DamageException.isDamage(e)) {
+                    if (e instanceof FileSystemException named && named.getFile() != null) {
+                        engine.snapshots().blame(new File(named.getFile()).getName());
+                    }
                     replica.recheck(engine, String.valueOf(e.getMessage()));
                     return;
                 }

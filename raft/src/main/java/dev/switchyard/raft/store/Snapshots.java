@@ -46,6 +46,10 @@ public final class Snapshots {
     private volatile @Nullable Manifest latest;
     private volatile @Nullable PutOff putOff;
     private volatile @Nullable Flaw flaw;
+    /** The file that a machine has last failed on, and the one that it has failed on twice. */
+    private @Nullable Flaw blamed;
+
+    private @Nullable Flaw condemned;
     private volatile long lastReadNs = System.nanoTime() - READER_PATIENCE_NS;
 
     /** The files of one snapshot that {@link #load} did not read. A peer's snapshot is checked as it is copied. */
@@ -74,7 +78,7 @@ public final class Snapshots {
     public synchronized void load(Predicate<String> later) throws IOException {
         Disk.createFolder(folder);
         Manifest found = null;
-        flaw = null;
+        flaw = condemned;
         List<Path> candidates = new ArrayList<>(Disk.list(folder));
         Collections.reverse(candidates);
         for (Path candidate : candidates) {
@@ -102,6 +106,23 @@ public final class Snapshots {
     public @Nullable String damagedFile() {
         Flaw known = flaw;
         return known != null && known.index() >= last().index() ? known.file() : null;
+    }
+
+    /**
+     * For a file in which the machine has met damage. If that happens again, a fresh start has not helped, so the snapshot's
+     * file of that name counts as damaged, whatever its checksums say.
+     */
+    public synchronized void blame(String name) {
+        Manifest manifest = latest;
+        if (manifest != null
+                && manifest.files().stream().anyMatch(part -> part.name().equals(name))) {
+            Flaw suspected = new Flaw(manifest.last().index(), name);
+            if (suspected.equals(blamed)) {
+                condemned = suspected;
+                flaw = suspected;
+            }
+            blamed = suspected;
+        }
     }
 
     /** Throws unless a file passes the checksums that it carries itself. */
@@ -324,6 +345,8 @@ public final class Snapshots {
         }
         latest = manifest;
         flaw = null;
+        blamed = null;
+        condemned = null;
         putOff = null;
     }
 

@@ -126,6 +126,23 @@ class LoadingTest {
     }
 
     @Test
+    void aSnapshotThatPassesItsChecksumsButNotThePreparationIsReplaced() throws IOException {
+        hosts.machine(slow).trimKeeping(1).join();
+        hosts.stop(slow);
+        Path file = Snapshots.filesIn(
+                        Disk.list(hosts.replicaFolder(slow).snapshots()).get(0))
+                .resolve("bulk");
+        hosts.hindrances(slow).preparation = () -> {
+            if (Files.exists(file)) {
+                throw new FileSystemException(file.toString(), null, "Input/output error");
+            }
+        };
+        hosts.start(slow);
+        hosts.assertAllHeldBy(ABC);
+        assertThat(file).doesNotExist();
+    }
+
+    @Test
     void aSnapshotThatPassesItsChecksumsButNotThePreparationOrTheMachinesCheckIsReplaced() throws IOException {
         hosts.hindrances(slow).bulkByte = 1;
         hosts.machine(slow).trimKeeping(1).join();

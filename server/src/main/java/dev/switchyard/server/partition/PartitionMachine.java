@@ -20,6 +20,7 @@ import dev.switchyard.storage.identity.DiskIdentityStore;
 import dev.switchyard.storage.identity.IdentitySnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -154,12 +155,14 @@ final class PartitionMachine implements ReplicatedMachine {
                 .join();
     }
 
-    private void load(Open current) {
+    private void load(Open current) throws IOException {
         try {
             current.identities.load(loop);
         } catch (DamagedFileException e) {
             loop.await(() -> damaged(current, e));
-            throw e;
+            IOException named = new FileSystemException(e.file().toString());
+            named.initCause(e);
+            throw named;
         }
     }
 
