@@ -18,7 +18,18 @@ votes of its own meanwhile. If the reply is lost, the newcomer stands again in t
 of the newcomer, and votes for one of them in the same term. The third then grants the newcomer's delayed request, and the term has two leaders. So a candidate now marks its requests once its configuration is
 past any change, and only such a stranger gets a vote. A majority then holds an entry that names it, and the gate asks it.
 
-That leaves a smaller hole. If the leader is lost between the two entries of a move, which are milliseconds apart, while a member has missed both, the group may elect nobody. The way out was tried on the
-stuck cluster: stop the member with the oldest copy, delete that group's folder, and start it.
+## A leader that is lost during a change
 
-The argument for safety is by reading Ratis's `VoteContext` and `LeaderElection`. The [gate's simulation](rejoin-gate.md) has its own model of votes, and does not cover this.
+That left [a hole](bugs/K12-leader-lost-during-move.md) between the two entries of a change. `MoveSimulationTest` was written before the rules were changed. It runs Ratis's rules for votes and changes, as read from
+`VoteContext` and `LeaderStateImpl`, around the production `Gate` and `Membership`. The group keeps moving under cuts, reboots and lost disks, and at the end its leader is lost, mostly during a change.
+
+| Rule left out | Of 20,000 seeds, those that elected nobody |
+| --- | --- |
+| None | 0 |
+| A member that joins or leaves is sent only what another follower holds | 155 |
+| A candidate on the old side of a change is marked too | 160 |
+
+In 400,000 seeds nothing was lost, and one group stalled: its newcomer had been cut off just before its own entry, through a whole further move. A move now waits until the newcomer holds that entry.
+
+A first run let a second disk be lost although an empty replica, which had left the group, had never caught up. In 10 of 400,000 seeds the two then elected a leader with a third that had missed the move.
+That is past the limit on lost disks. The simulation has no tombstones, snapshots, pre-votes or old disks. It did not catch a rule that marks every stranger, so that mark still rests on the reasoning above.

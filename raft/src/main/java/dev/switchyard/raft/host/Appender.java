@@ -165,7 +165,7 @@ final class Appender extends LogAppenderBase {
     @Override
     public synchronized void notifyLogAppender() {
         long next = follower.getNextIndex();
-        if (probing || sendingEntries || !isRunning() || next >= getRaftLog().getNextIndex() || !isInLog(next)) {
+        if (probing || sendingEntries || !isRunning() || next > lastToSend() || !isInLog(next)) {
             return;
         }
         sendingEntries = true;
@@ -173,6 +173,26 @@ final class Appender extends LogAppenderBase {
             sendEntries(next);
         } else {
             host.workers().execute(() -> host.bulk().catchUp(followerId.node(), () -> sendEntries(next)));
+        }
+    }
+
+    /** A member that is joining or leaving gets only what another follower holds. */
+    private long lastToSend() {
+        long last = getRaftLog().getNextIndex() - 1;
+        if (!followerId.equals(engine.trailing())) {
+            return last;
+        }
+        return engine.appenders().stream()
+                .filter(other -> !other.followerId.equals(followerId))
+                .mapToLong(other -> other.follower.getMatchIndex())
+                .reduce(getRaftLog().getLastCommittedIndex(), Math::max);
+    }
+
+    /** Not on this thread, or two appenders could wait for each other's locks. */
+    private void wakeTrailing() {
+        ReplicaId trailing = engine.trailing();
+        if (trailing != null && !trailing.equals(followerId)) {
+            host.workers().execute(() -> engine.appenders().forEach(Appender::notifyLogAppender));
         }
     }
 
@@ -185,12 +205,28 @@ final class Appender extends LogAppenderBase {
 
     private CompletableFuture<?> sendEntries(long next) {
         try {
-            List<LogEntryProto> entries = engine.entries(next, getRaftLog().getNextIndex() - 1, REQUEST_BYTES);
+            // Ratis appends a change of members a moment before it takes effect, and so before it is known who trails.
+            long inEffect = engine.division().getRaftConf().getLogEntryIndex();
+            long last = lastToSend();
+            List<LogEntryProto> entries = next > last ? List.of() : engine.entries(next, last, REQUEST_BYTES);
+            if (entries.isEmpty() || holdsChangeAfter(inEffect, entries)) {
+                onFailure(true);
+                return CompletableFuture.completedFuture(null);
+            }
             return send(next, entries);
         } catch (IOException | RuntimeException trimmedOrClosed) {
             onFailure(true);
             return CompletableFuture.completedFuture(null);
         }
+    }
+
+    private static boolean holdsChangeAfter(long index, List<LogEntryProto> entries) {
+        for (LogEntryProto entry : entries) {
+            if (entry.getIndex() > index && entry.getConfigurationEntry().getOldPeersCount() > 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private synchronized CompletableFuture<?> send(long next, List<LogEntryProto> entries) {
@@ -287,6 +323,7 @@ final class Appender extends LogAppenderBase {
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         notifyLogAppender();
+        wakeTrailing();
     }
 
     /** The leader has synced more of its own log. */

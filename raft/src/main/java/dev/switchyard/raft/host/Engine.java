@@ -3,6 +3,7 @@ package dev.switchyard.raft.host;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.raft.gate.Membership;
 import dev.switchyard.raft.internals.ApplierSignal;
 import dev.switchyard.raft.internals.RatisInternals;
 import dev.switchyard.raft.message.Position;
@@ -82,7 +83,12 @@ final class Engine implements AutoCloseable {
     }
 
     /** Kept, because every look at the status asks for them. */
-    private record Members(RaftConfiguration of, List<ReplicaId> ids, List<String> nodes, boolean withSelf) {}
+    private record Members(
+            RaftConfiguration of,
+            List<ReplicaId> ids,
+            List<String> nodes,
+            boolean withSelf,
+            @Nullable ReplicaId trailing) {}
 
     Engine(
             RatisReplica replica,
@@ -227,13 +233,24 @@ final class Engine implements AutoCloseable {
         return membersOf(division.getRaftConf()).nodes;
     }
 
+    /** See {@link Membership#trailing}. */
+    @Nullable
+    ReplicaId trailing() {
+        return membersOf(division.getRaftConf()).trailing;
+    }
+
     private Members membersOf(RaftConfiguration configuration) {
         Members known = members;
         if (known == null || !known.of.equals(configuration)) {
             List<ReplicaId> ids = ReplicaId.membersOf(configuration);
             boolean withSelf = configuration.getCurrentPeers().stream()
                     .anyMatch(peer -> peer.getId().equals(server.getId()));
-            known = new Members(configuration, ids, ReplicaId.nodesOf(ids), withSelf);
+            known = new Members(
+                    configuration,
+                    ids,
+                    ReplicaId.nodesOf(ids),
+                    withSelf,
+                    Membership.of(configuration).trailing());
             members = known;
         }
         return known;

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
  */
 record Mover(Engine engine, List<String> nodes) {
     private static final Duration FORWARDED_TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(5);
 
     /** Blocks until the group has exactly these nodes. */
     void run() {
@@ -68,9 +71,27 @@ record Mover(Engine engine, List<String> nodes) {
     }
 
     private void remove(Report now, ReplicaId leaver) {
+        ReplicaId newcomer = engine.trailing();
+        if (newcomer != null && !newcomer.equals(leaver)) {
+            awaitJoined(newcomer, now.settledIndex());
+        }
         engine.setMembers(
                         now.members().stream().filter(id -> !id.equals(leaver)).toList())
                 .join();
+    }
+
+    /** The others can commit its entry without it. But a replica that is not among its own members votes for no stranger. */
+    private void awaitJoined(ReplicaId newcomer, long index) {
+        long deadlineNs = System.nanoTime() + JOIN_TIMEOUT.toNanos();
+        while (!newcomer.equals(engine.replica().id())
+                && engine.appenders().stream()
+                        .noneMatch(appender -> appender.followerId().equals(newcomer)
+                                && appender.getFollower().getMatchIndex() >= index)) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new RpcException(Kind.FAILED, newcomer.node() + " does not know yet that it has joined");
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+        }
     }
 
     /** A leader that removed itself would leave the group without one for an election timeout. */

@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.raft.gate.Membership;
 import dev.switchyard.raft.message.Position;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,7 +19,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  */
 final class StrangerVotes {
     /** In a request's call id, which votes do not use. */
-    static final long PAST_ANY_CHANGE = 1;
+    static final long ESTABLISHED = 1;
 
     private final Engine engine;
     private final AtomicBoolean underWay = new AtomicBoolean();
@@ -48,14 +49,12 @@ final class StrangerVotes {
         return underWay.get();
     }
 
-    /**
-     * The request, marked if this replica's configuration is past any change. A majority then holds an entry that names it, so a
-     * member that loses its disk will ask it which terms are used. A newcomer in the middle of a change may be known to nobody.
-     */
+    /** The request, marked if this replica {@link Membership#isEstablished}. A newcomer may be known to nobody. */
     RequestVoteRequestProto introduce(RequestVoteRequestProto request) {
-        boolean changing = !engine.division().getRaftConf().getPreviousPeers().isEmpty();
+        boolean established = Membership.of(engine.division().getRaftConf())
+                .isEstablished(engine.replica().id());
         return request.toBuilder()
-                .setServerRequest(request.getServerRequest().toBuilder().setCallId(changing ? 0 : PAST_ANY_CHANGE))
+                .setServerRequest(request.getServerRequest().toBuilder().setCallId(established ? ESTABLISHED : 0))
                 .build();
     }
 
@@ -64,7 +63,7 @@ final class StrangerVotes {
         RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         Position last = Position.of(TermIndex.valueOf(request.getCandidateLastEntry()));
         // During a change, Ratis recognizes only the new side.
-        return request.getServerRequest().getCallId() == PAST_ANY_CHANGE
+        return request.getServerRequest().getCallId() == ESTABLISHED
                 && engine.division().getRaftConf().getCurrentPeers().stream()
                         .noneMatch(peer -> peer.getId().equals(candidate))
                 && last.compareTo(engine.last()) > 0;

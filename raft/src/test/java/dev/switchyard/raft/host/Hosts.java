@@ -51,6 +51,7 @@ final class Hosts implements AutoCloseable {
     private final Map<String, Node> running = new ConcurrentHashMap<>();
     private final Map<String, String> machineOfNode = new ConcurrentHashMap<>();
     private final Set<String> isolated = ConcurrentHashMap.newKeySet();
+    private final Set<String> acksLostAt = ConcurrentHashMap.newKeySet();
     private final Set<String> deaf = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> delaysMs = new ConcurrentHashMap<>();
     private volatile CompletableFuture<Void> flowing = CompletableFuture.completedFuture(null);
@@ -132,6 +133,10 @@ final class Hosts implements AutoCloseable {
             @Override
             public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
                 CompletableFuture<Bytes> reply = flowing.thenCompose(open -> rpc.call(address, method, timeout, body));
+                // Only a request with entries is waited for so long.
+                if (method == Peers.APPEND && timeout.equals(Peers.PATIENT) && acksLostAt.contains(address)) {
+                    return new CompletableFuture<>();
+                }
                 int delayMs = delayMs(name, address);
                 if (delayMs > 0) {
                     return reply.thenApplyAsync(
@@ -169,6 +174,11 @@ final class Hosts implements AutoCloseable {
                         to.getValue().address().equals(address) && !to.getKey().equals(from))
                 .mapToInt(to -> Math.max(delaysMs.getOrDefault(from, 0), delaysMs.getOrDefault(to.getKey(), 0)))
                 .sum();
+    }
+
+    /** It gets one more request with entries from this leader, which waits for the answer for ever. */
+    void loseAcksOf(String name) {
+        acksLostAt.add(running.get(name).address());
     }
 
     /** Its calls arrive, but nothing reaches it. */
@@ -211,6 +221,7 @@ final class Hosts implements AutoCloseable {
 
     void heal() {
         isolated.clear();
+        acksLostAt.clear();
     }
 
     Path folder(String name) {

@@ -5,6 +5,7 @@ import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.ReplicaId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveTest {
     private static final List<String> ABD = List.of("a", "b", "d");
@@ -114,6 +117,70 @@ class MoveTest {
             hosts.append(1, 100);
             hosts.assertAllHeldBy(List.of(absent, "d"));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGroupOutlivesItsLeaderBetweenTheTwoEntriesOfAChangeThatAMemberMissed(boolean adding) throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            String leader = hosts.leader();
+            String absent = hosts.followers().get(0);
+            String leaver = hosts.followers().get(1);
+            Replica leading = hosts.machine(leader).replica;
+            hosts.isolate(absent);
+            hosts.start("d");
+            if (!adding) {
+                new Mover(engineOf(hosts, leader), List.of("a", "b", "c", "d")).run();
+            }
+
+            String slow = adding ? leaver : "d";
+            hosts.loseAcksOf(slow);
+            var unfinished = leading.moveTo(List.of(leader, absent, "d"));
+            await("the first entry is stored", () -> isChanging(hosts, slow));
+            var uncommitted = leading.append(ListMachine.entry("later", 100));
+            Hosts.sleep(300); // For that entry to get as far as it may.
+            hosts.stop(leader);
+            hosts.heal();
+
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(List.of(absent, "d"));
+        }
+    }
+
+    @Test
+    void noMemberLeavesBeforeTheNewcomerKnowsThatItHasJoined() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            String leader = hosts.leader();
+            Replica leading = hosts.machine(leader).replica;
+            List<String> goal = List.of(leader, hosts.followers().get(0), "d");
+            hosts.start("d");
+            // The change waits for the other followers, until the newcomer is cut off.
+            List<String> followers = hosts.followers();
+            followers.forEach(name -> hosts.freeBytes.put(name, 0L));
+            var moving = leading.moveTo(goal);
+            await("the change begins", () -> isChanging(hosts, leader));
+            hosts.isolate("d");
+            hosts.freeBytes.clear();
+
+            assertThatThrownBy(moving::join).hasMessageContaining("d does not know");
+            move(hosts, ABC);
+        }
+    }
+
+    private static boolean isChanging(Hosts hosts, String name) {
+        return !engineOf(hosts, name)
+                .division()
+                .getRaftConf()
+                .getPreviousPeers()
+                .isEmpty();
+    }
+
+    private static Engine engineOf(Hosts hosts, String name) {
+        return hosts.host(name).replica(hosts.group).running();
     }
 
     @Test

@@ -130,7 +130,7 @@ class StrangerVotesTest {
         return RequestVoteRequestProto.newBuilder()
                 .setServerRequest(
                         Wire.header(hosts.group, candidate, voter.replica().id()).toBuilder()
-                                .setCallId(StrangerVotes.PAST_ANY_CHANGE))
+                                .setCallId(StrangerVotes.ESTABLISHED))
                 .setCandidateTerm(term)
                 .setCandidateLastEntry(last.toTermIndex().toProto());
     }
