@@ -1,13 +1,16 @@
-# After a power cut, one new address keeps the whole cluster down
-
-**Open.** No fix has been tried.
+# After a power cut, one new address kept the whole cluster down
 
 **Found by** the tester of replication, a model.
 
 **How it showed.** All three machines lost power, and one came back with a new address. All ran, with whole disks, and no group had a leader after two minutes.
 
-**Cause.** After a reboot a replica waits at its gate until both peers have answered. Peers are called at the roster's addresses, and only a leader of control can change the roster.
+**Cause.** After a reboot a replica waits at its gate until both peers have answered. Peers were called at the roster's addresses, and only a leader of control can change the roster.
 
-**A way to fix it.** A question at the gate already carries the asker's address. Peers could use it as a hint while the roster's address does not answer.
+**Fix.** A node that the roster has elsewhere tells its peers and its seeds where it is, once a second. A peer that hears no leader of control, and finds no such node at the roster's
+address, calls it at the new one until the roster changes. The answer names others that have moved, so two of them meet through a third. The fence already lets a peer call either of two processes with one name.
 
-**Test.** `system-tests/known-issues/new_address_after_power_cut.py`, which is expected to fail.
+**An idea that was dropped** was to forget the new addresses once control has a leader. If all nodes have moved, that leader would lose its majority before it had changed the roster.
+
+**Cost.** One more peer method, 31. If every node has moved, they need `--join` to meet. Two nodes that swap their addresses are still refused, with the reason in their logs.
+
+**Test.** `MovedNodesTest`, and `ControlPlaneTest.withNoLeaderANodeIsCalledWhereItSaysItHasMoved`. A real cluster took events 6 s after its start with one new address, and after 9 s with three.

@@ -24,6 +24,7 @@ import dev.switchyard.server.http.SenderLoops;
 import dev.switchyard.server.ingest.Ingest;
 import dev.switchyard.server.ingest.LeaderCaller;
 import dev.switchyard.server.ingest.refused.LateBilling;
+import dev.switchyard.server.ingest.refused.LateListRecord;
 import dev.switchyard.server.ingest.refused.RefusalRoutes;
 import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.server.ledger.BackupRoutes;
@@ -168,16 +169,17 @@ public final class Node implements AutoCloseable {
         control.onChange(ledgerService::timelineChanged);
         control.onChange(partitions::timelineChanged);
 
+        Path bootFolder =
+                BootFolder.open(config.charter().clusterId(), config.self().name(), config.data());
         RatisHost host = keep(new RatisHost(
                 new RatisHost.Config(
                         config.self().name(),
                         config.data().resolve("logs"),
-                        BootFolder.open(
-                                config.charter().clusterId(), config.self().name(), config.data()),
+                        bootFolder,
                         expectedReplicas(config.charter())),
                 rpc,
                 peerPort,
-                new PeerAddresses(control, config.self()),
+                control::peerAddress,
                 (group, replica) -> group.isPartition()
                         ? partitions.machine(group.value(), replica)
                         : group.equals(GroupId.CONTROL)
@@ -207,6 +209,7 @@ public final class Node implements AutoCloseable {
                 caller.leaders(),
                 control,
                 statuses,
+                new LateListRecord(bootFolder, host::isDiskProven),
                 metrics.counting(partitions),
                 metrics.counting(partitions::backfill)));
         RpcServer clientPort = keep(new RpcServer(

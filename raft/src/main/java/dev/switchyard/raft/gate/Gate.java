@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gate {
     private final ReplicaId self;
     private boolean open;
+    private boolean proven;
     private boolean declaredCurrent;
     private long floorTerm;
     private Position floor = Position.START;
@@ -101,6 +102,7 @@ public final class Gate {
     synchronized void openOnProof(long term) {
         if (!open) {
             floorTerm = term;
+            proven = true;
             openForNewcomer();
         }
     }
@@ -121,6 +123,10 @@ public final class Gate {
 
     public synchronized boolean isOpen() {
         return open;
+    }
+
+    public synchronized boolean isProven() {
+        return proven;
     }
 
     public synchronized boolean isCaughtUp() {

@@ -209,6 +209,11 @@ public final class RatisHost implements ReplicaHost {
         }
     }
 
+    /** Whether a peer has borne out that the last process under this node's name ran in this boot, and on this disk. */
+    public boolean isDiskProven() {
+        return replicas.values().stream().anyMatch(replica -> replica.gate().isProven());
+    }
+
     /** Completes once, after the start, each replica has either caught up or found no leader to follow. */
     public CompletableFuture<Void> caughtUp() {
         return caughtUp.copy();

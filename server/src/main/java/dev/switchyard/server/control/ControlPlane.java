@@ -71,6 +71,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private final ViewCopy copy;
     private final NodeClock clock;
     private final LocalReplicas steward;
+    private final MovedNodes moved;
     private final Poller poller;
     private final Jars jars;
     private volatile @Nullable ControlReplica replica;
@@ -100,7 +101,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         seen = new SeenRevision(Loops::nowMs, () -> copy.get().config().revision());
         clock = new NodeClock(folder.witness(), wallMs, disk);
         steward = new LocalReplicas(config, copy, clock, workers, vitals);
-        poller = new Poller(config, rpc, copy, steward, clock);
+        moved = new MovedNodes(config.self(), config.seeds(), rpc, this::members, this::isInTouch, Loops::nowMs);
+        poller = new Poller(config, rpc, copy, steward, clock, moved);
         jars = new Jars(folder.jars(), config.charter().firstJob(), caller, disk);
         register(peers);
     }
@@ -110,6 +112,15 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         ControlReplica created = new ControlReplica(config.charter(), log, ledger, new ChunkShelf(folder.chunks()));
         replica = created;
         return created;
+    }
+
+    /** Where to call a node; null if the cluster has no other of that name. */
+    public @Nullable String peerAddress(String node) {
+        if (node.equals(config.self().name())) {
+            return config.self().peerAddress();
+        }
+        Roster.Seat seat = copy.get().roster().seats().get(node);
+        return seat == null ? null : moved.addressOf(seat.member());
     }
 
     /** From now on it founds this node's replicas of each log that splits off. Call it after {@link #start}. */
@@ -307,7 +318,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
             return CompletableFuture.completedFuture(
                     Outcome.refused("no node is named " + command.node() + "; status lists them"));
         }
-        return rpc.call(seat.member().peerAddress(), Methods.DECLARE, CALL_TIMEOUT, Methods.pack(command))
+        return rpc.call(moved.addressOf(seat.member()), Methods.DECLARE, CALL_TIMEOUT, Methods.pack(command))
                 .thenApply(reply -> {
                     Outcome outcome = Methods.unpack(reply, Outcome.class);
                     if (!outcome.reply().path("groups").isEmpty()) {
@@ -324,6 +335,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
 
     private void register(RpcRegistry peers) {
         peers.register(Methods.PEEK, copy::serve);
+        peers.register(Methods.MOVED, moved::serve);
         peers.register(Methods.REPORT, body -> CompletableFuture.completedFuture(Methods.pack(steward.heartbeat())));
         peers.register(
                 Methods.DECLARE,

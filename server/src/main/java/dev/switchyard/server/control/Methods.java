@@ -23,6 +23,8 @@ final class Methods {
     static final int PUT_CHUNK = 28;
     static final int GET_CHUNK = 29;
     static final int REVISION = 30;
+    /** To any node: the caller is not at the roster's address. */
+    static final int MOVED = 31;
 
     static final int FORMAT = 1;
     static final int CHUNK_BYTES = 1024 * 1024;

@@ -2,7 +2,6 @@ package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.balance.ReplicaInstruction;
 import dev.switchyard.core.control.clock.ClockNews;
-import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.protocol.Bytes;
@@ -47,6 +46,7 @@ final class Poller implements AutoCloseable {
     private final ViewCopy copy;
     private final LocalReplicas steward;
     private final NodeClock clock;
+    private final MovedNodes moved;
     private final ScheduledExecutorService loop = Loops.start("control-poller");
     private final Set<String> polling = new HashSet<>();
     private @Nullable String leader;
@@ -57,7 +57,8 @@ final class Poller implements AutoCloseable {
     private long searchAtMs;
     private long peekAtMs;
 
-    Poller(NodeConfig config, Rpc rpc, ViewCopy copy, LocalReplicas steward, NodeClock clock) {
+    Poller(NodeConfig config, Rpc rpc, ViewCopy copy, LocalReplicas steward, NodeClock clock, MovedNodes moved) {
+        this.moved = moved;
         this.config = config;
         this.rpc = rpc;
         this.copy = copy;
@@ -67,6 +68,7 @@ final class Poller implements AutoCloseable {
 
     void start() {
         loop.execute(() -> pulseIn(0));
+        loop.scheduleWithFixedDelay(moved::announce, 0, MovedNodes.ANNOUNCE_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     /** For how long no tick has come from a leader. */
@@ -82,7 +84,7 @@ final class Poller implements AutoCloseable {
     /** Asks a few other nodes for their copies, and completes when each has answered or failed. */
     CompletableFuture<Void> peek() {
         List<String> peers = new ArrayList<>(
-                copy.get().roster().members().stream().map(Member::peerAddress).toList());
+                copy.get().roster().members().stream().map(moved::addressOf).toList());
         Collections.shuffle(peers);
         Bytes has = Methods.pack(copy.get().position());
         return CompletableFuture.allOf(Stream.concat(
@@ -118,10 +120,7 @@ final class Poller implements AutoCloseable {
                     nowMs + ThreadLocalRandom.current().nextInt(roster.seats().size());
             Stream.of(roster.nodesOf(GroupId.CONTROL), roster.goalOf(GroupId.CONTROL))
                     .flatMap(nodes -> roster.members(nodes).stream())
-                    .forEach(member -> poll(
-                            member.name().equals(config.self().name())
-                                    ? config.self().peerAddress()
-                                    : member.peerAddress()));
+                    .forEach(member -> poll(moved.addressOf(member)));
         }
         if (quietMs() >= LATE_MS && nowMs >= peekAtMs) {
             peekAtMs = nowMs + PEEK_EVERY_MS;

@@ -15,6 +15,7 @@ import dev.switchyard.routing.RoutingPolicy;
 import dev.switchyard.routing.RpcCarrier;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.ingest.refused.LateListRecord;
 import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
@@ -70,12 +71,13 @@ public final class Ingest implements AutoCloseable {
             Leaders leaders,
             ClusterLink link,
             Supplier<List<ReplicaStatus>> replicas,
+            LateListRecord lateList,
             PartitionIngress ingress,
             PartitionIngress backfill) {
         this.link = link;
         settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
-        refusals = new Refusals(config.data(), config.self().name(), peers, link);
+        refusals = new Refusals(config.data(), config.self().name(), peers, link, lateList);
 
         submissions = new Submissions(settings.partitions(), loop);
         local = refusals.around(ingress);

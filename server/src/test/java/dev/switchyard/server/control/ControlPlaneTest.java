@@ -25,11 +25,13 @@ import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
+import dev.switchyard.transport.RpcHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -52,6 +54,7 @@ class ControlPlaneTest {
 
     private final List<GroupId> founded = new ArrayList<>();
     private final BlockingQueue<GroupId> rejoined = new LinkedBlockingQueue<>();
+    private final Map<Integer, RpcHandler> handlers = new HashMap<>();
     private volatile View peersKnow;
     private volatile Duration commandTimeout;
     private boolean crashWhileFounding;
@@ -122,6 +125,16 @@ class ControlPlaneTest {
     }
 
     @Test
+    void withNoLeaderANodeIsCalledWhereItSaysItHasMoved() throws Exception {
+        try (ControlPlane plane = start("a", false)) {
+            Member moved = new Member("n1", "elsewhere", 7400, null);
+            handlers.get(Methods.MOVED).handle(Methods.pack(moved)).get();
+
+            assertThat(plane.peerAddress("n1")).isEqualTo(moved.peerAddress());
+        }
+    }
+
+    @Test
     void aRecomputeIsGivenLongerThanControlHoldsItsAnswer() throws Exception {
         try (ControlPlane plane = start("a", false)) {
             plane.execute(new Command.Rollback(true), new Grant("ana", Grant.Role.OPERATE, null), 0)
@@ -156,7 +169,7 @@ class ControlPlaneTest {
         ControlPlane plane = new ControlPlane(
                 config,
                 new Peers(),
-                (method, handler) -> {},
+                handlers::put,
                 nobody,
                 null,
                 () -> 0,

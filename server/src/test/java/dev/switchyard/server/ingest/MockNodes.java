@@ -19,12 +19,15 @@ import dev.switchyard.protocol.Verdicts.Outcome;
 import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.ingest.refused.LateListRecord;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
 import dev.switchyard.transport.RpcServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -52,6 +56,7 @@ final class MockNodes implements AutoCloseable {
     final List<Node> nodes = new ArrayList<>();
     final Set<List<String>> accepted = ConcurrentHashMap.newKeySet();
     volatile boolean revoked;
+    volatile boolean namesWereLent;
 
     private final Path folder;
     private final Charter charter;
@@ -126,6 +131,7 @@ final class MockNodes implements AutoCloseable {
                 node.caller.leaders(),
                 link(),
                 node::statuses,
+                new LateListRecord(memoryOf(node), () -> !namesWereLent),
                 (p, events) -> {
                     node.runs.incrementAndGet();
                     return node.ingress.submit(p, events);
@@ -136,9 +142,27 @@ final class MockNodes implements AutoCloseable {
 
     /** Starts a node with an empty disk, in the place of one that is stopped for good. */
     Node replace(int old, String name) {
+        return startAgain(old, name, "disk-" + UUID.randomUUID());
+    }
+
+    /** Within the same boot. */
+    Node restart(int old) {
+        String name = nodes.get(old).self.name();
+        return startAgain(old, name, name);
+    }
+
+    private Path memoryOf(Node node) {
+        try {
+            return Files.createDirectories(folder.resolve(node.self.name() + ".memory"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Node startAgain(int old, String name, String disk) {
         nodes.get(old).stop();
         Node node = listening(name);
-        start(node, name + "-on-" + node.self.port());
+        start(node, disk);
         nodes.set(old, node);
         members.set(old, node.self);
         return node;

@@ -181,6 +181,46 @@ class RefusalsTest extends IngestFixture {
                 .contains("node-1", "node-2");
     }
 
+    @Test
+    void aRestartedNodeStillStandsInForOneThatIsDown() throws Exception {
+        copyLateEventsAndLoseTheThirdNode();
+        cluster.restart(1);
+
+        assertThat(missingLateLists()).containsExactly("node-2");
+    }
+
+    @Test
+    void aRestartedNodeThatHasLostItsLateListDoesNotStandIn() throws Exception {
+        copyLateEventsAndLoseTheThirdNode();
+        cluster.replace(1, "node-1");
+
+        assertThat(missingLateLists()).containsExactly("node-1", "node-2");
+    }
+
+    @Test
+    void aNodeWhoseNameAnotherMayHaveHeldDoesNotStandInEvenAfterASecondRestart() throws Exception {
+        copyLateEventsAndLoseTheThirdNode();
+        cluster.namesWereLent = true;
+        cluster.restart(1);
+        assertThat(missingLateLists()).containsExactly("node-1", "node-2");
+
+        cluster.namesWereLent = false;
+        cluster.restart(1);
+        assertThat(missingLateLists()).containsExactly("node-1", "node-2");
+    }
+
+    private void copyLateEventsAndLoseTheThirdNode() throws InterruptedException {
+        for (MockNodes.Node node : cluster.nodes) {
+            await(() -> node.ingest.refusals().awaited().isEmpty());
+        }
+        cluster.nodes.get(2).kill();
+        post(0, 0, 10, Instant.EPOCH).join();
+    }
+
+    private List<String> missingLateLists() {
+        return first.ingest.refusals().listing().late(null, null, 10).join().missingNodes();
+    }
+
     private BatchResult send(EventBatch batch) throws Exception {
         try (SwitchyardClient client = cluster.client().connect()) {
             return client.send(batch).join();

@@ -14,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class RefusalKeeper implements AutoCloseable {
     private final String self;
     private final long maxBytes;
     private final Runnable onLoss;
+    private final LongConsumer onWrites;
     private final ScheduledExecutorService loop = Loops.start("refusals");
     private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -42,8 +44,12 @@ final class RefusalKeeper implements AutoCloseable {
 
     private record Queued(RefusalBatch batch, int own, CompletableFuture<Void> written) {}
 
-    /** @param onLoss runs once a damaged store has been set aside */
-    RefusalKeeper(Path folder, String self, long maxBytes, Runnable onLoss) {
+    /**
+     * @param onLoss runs once a damaged store has been set aside
+     * @param onWrites is told how many writes the store has had, before each read or write is answered
+     */
+    RefusalKeeper(Path folder, String self, long maxBytes, Runnable onLoss, LongConsumer onWrites) {
+        this.onWrites = onWrites;
         this.self = self;
         this.onLoss = onLoss;
         this.folder = folder;
@@ -106,6 +112,7 @@ final class RefusalKeeper implements AutoCloseable {
                             own,
                             newlySkipped);
             failing = false;
+            onWrites.accept(open().writes());
             batch.forEach(queued -> queued.written.complete(null));
         } catch (IOException | RocksDBException | RuntimeException e) {
             skipped.addAndGet(newlySkipped + own);
@@ -125,6 +132,7 @@ final class RefusalKeeper implements AutoCloseable {
     private void mergeNow(List<RefusalPage.Entry> entries) {
         try {
             open().merge(entries);
+            onWrites.accept(open().writes());
         } catch (IOException | RocksDBException e) {
             throw failed(e);
         }
@@ -140,9 +148,11 @@ final class RefusalKeeper implements AutoCloseable {
 
     private RefusalPage readNow(RefusalQuery query) {
         try {
-            return Files.exists(folder)
-                    ? open().read(query, skipped.get())
-                    : new RefusalPage(List.of(), null, skipped.get());
+            if (!Files.exists(folder)) {
+                onWrites.accept(0);
+                return new RefusalPage(List.of(), null, skipped.get());
+            }
+            return open().read(query, skipped.get());
         } catch (IOException | RocksDBException e) {
             throw failed(e);
         }
@@ -151,6 +161,7 @@ final class RefusalKeeper implements AutoCloseable {
     private RefusalStore open() throws IOException, RocksDBException {
         if (store == null) {
             store = RefusalStore.open(folder, self, maxBytes, onLoss);
+            onWrites.accept(store.writes());
         }
         return store;
     }

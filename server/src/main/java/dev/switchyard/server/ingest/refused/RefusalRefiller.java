@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ final class RefusalRefiller {
     private final Rpc peers;
     private final ClusterLink link;
     private final Function<RefusalList, RefusalKeeper> lists;
+    private final LateListRecord record;
     private final Map<String, Peer> progress = new HashMap<>();
     private @Nullable Origins origins;
     private int running;
@@ -46,7 +48,13 @@ final class RefusalRefiller {
         long notBeforeMs;
     }
 
-    RefusalRefiller(String self, Rpc peers, ClusterLink link, Function<RefusalList, RefusalKeeper> lists) {
+    RefusalRefiller(
+            String self,
+            Rpc peers,
+            ClusterLink link,
+            Function<RefusalList, RefusalKeeper> lists,
+            LateListRecord record) {
+        this.record = record;
         this.self = self;
         this.peers = peers;
         this.link = link;
@@ -71,6 +79,7 @@ final class RefusalRefiller {
     /** For when this node has lost what it had. */
     synchronized void startOver() {
         progress.clear();
+        record.forget();
     }
 
     /** Begins the fetches that are due. */
@@ -89,15 +98,23 @@ final class RefusalRefiller {
                 all.whenCompleteAsync((unused, failure) -> ended(member, peer, failure));
             }
         }
+        noteCopied();
     }
 
     private List<Member> sources() {
         Origins now = Origins.keptBy(self, link.keepers());
         if (!Objects.equals(now, origins)) {
             origins = now;
-            startOver();
+            progress.clear();
+            noteCopied();
         }
         return now == null ? List.of() : Origins.following(self, link.members());
+    }
+
+    private void noteCopied() {
+        record.noteCopied(
+                origins,
+                progress.keySet().stream().filter(name -> peer(name).fetched).collect(Collectors.toSet()));
     }
 
     private Peer peer(String name) {
@@ -120,6 +137,7 @@ final class RefusalRefiller {
         peer.fetching = false;
         if (failure == null) {
             peer.fetched = true;
+            noteCopied();
             peer.failures = 0;
         } else {
             peer.failures++;

@@ -173,6 +173,11 @@ final class RefusalStore implements AutoCloseable {
         skipped += newlySkipped;
     }
 
+    /** Grows with each write, so that an older copy of the store has fewer. */
+    long writes() {
+        return db.getLatestSequenceNumber();
+    }
+
     RefusalPage read(RefusalQuery query, long newlySkipped) throws RocksDBException {
         try (RocksIterator cursor = db.newIterator()) {
             cursor.seekToFirst();

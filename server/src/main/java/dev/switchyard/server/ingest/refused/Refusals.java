@@ -14,13 +14,17 @@ import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcRegistry;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the events that this node refuses, here and on two other nodes. */
 public final class Refusals implements AutoCloseable {
@@ -38,13 +42,19 @@ public final class Refusals implements AutoCloseable {
     private final RefusalCopier copier;
     private final RefusalRefiller refiller;
     private final RefusalListing listing;
+    private final LateListRecord record;
+    private @Nullable Future<?> refilling;
 
-    public Refusals(Path data, String self, Rpc peers, ClusterLink link) {
+    public Refusals(Path data, String self, Rpc peers, ClusterLink link, LateListRecord record) {
+        this.record = record;
         this.self = self;
         this.link = link;
-        refiller = new RefusalRefiller(self, peers, link, this::keeper);
+        refiller = new RefusalRefiller(self, peers, link, this::keeper, record);
         for (RefusalList list : RefusalList.values()) {
-            keepers.put(list, new RefusalKeeper(data.resolve(list.folder), self, MAX_LIST_BYTES, refiller::startOver));
+            LongConsumer onWrites = list == RefusalList.LATE ? record::noteWrites : writes -> {};
+            keepers.put(
+                    list,
+                    new RefusalKeeper(data.resolve(list.folder), self, MAX_LIST_BYTES, refiller::startOver, onWrites));
         }
         copier = new RefusalCopier(self, peers, link);
         listing = new RefusalListing(peers, link::members);
@@ -95,7 +105,7 @@ public final class Refusals implements AutoCloseable {
     /** @param loop for keeping the lists on three nodes */
     public void serve(RpcRegistry peerPort, ScheduledExecutorService loop) {
         copier.assumeMissed();
-        loop.scheduleWithFixedDelay(refiller::look, LOOK_MS, LOOK_MS, TimeUnit.MILLISECONDS);
+        refilling = loop.scheduleWithFixedDelay(refiller::look, LOOK_MS, LOOK_MS, TimeUnit.MILLISECONDS);
         loop.scheduleWithFixedDelay(copier::tellOfMissed, LOOK_MS, LOOK_MS, TimeUnit.MILLISECONDS);
         peerPort.register(IngestProtocol.FETCH_REFUSALS, request -> {
             refiller.fetchAgain(RefusalWire.open(request).getString());
@@ -106,7 +116,8 @@ public final class Refusals implements AutoCloseable {
             RefusalQuery query = RefusalQuery.decode(request);
             return keeper(query.list())
                     .read(query)
-                    .thenApply(page -> page.awaiting(awaitedKeepers()).encode());
+                    .thenApply(
+                            page -> page.awaiting(awaitedKeepers(query.list())).encode());
         });
     }
 
@@ -115,8 +126,11 @@ public final class Refusals implements AutoCloseable {
         return refiller.awaited();
     }
 
-    private List<String> awaitedKeepers() {
-        Set<String> awaited = Set.copyOf(awaited());
+    private List<String> awaitedKeepers(RefusalList list) {
+        Set<String> awaited = new HashSet<>(awaited());
+        if (list == RefusalList.LATE) {
+            awaited.removeAll(record.copiedEarlier());
+        }
         return link.keepers().stream()
                 .map(Member::name)
                 .filter(awaited::contains)
@@ -129,6 +143,9 @@ public final class Refusals implements AutoCloseable {
 
     @Override
     public void close() {
+        if (refilling != null) {
+            refilling.cancel(false);
+        }
         keepers.values().forEach(RefusalKeeper::close);
     }
 

@@ -151,7 +151,7 @@ class RefusalStoreTest {
         RefusalBatch.Builder batch = new RefusalBatch.Builder(RefusalList.LATE, MAX_BYTES);
         refusals(0, 1).forEach(batch::add);
         try (RefusalKeeper keeper =
-                new RefusalKeeper(Files.createFile(data.resolve("late")), SELF, MAX_BYTES, () -> {})) {
+                new RefusalKeeper(Files.createFile(data.resolve("late")), SELF, MAX_BYTES, () -> {}, writes -> {})) {
             assertThatThrownBy(keeper.add(batch.build(), 0)::join).hasMessageContaining("store of refused events");
         }
     }
