@@ -1,6 +1,7 @@
 package dev.switchyard.raft.host;
 
 import dev.switchyard.raft.gate.Membership;
+import dev.switchyard.raft.internals.RatisInternals;
 import dev.switchyard.raft.message.Position;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +31,7 @@ final class StrangerVotes {
 
     /** Ratis's answer to any candidate. */
     RequestVoteReplyProto answer(RequestVoteRequestProto request) throws IOException {
+        RatisInternals.startVoting(engine.division());
         if (!isFromNewerStranger(request) || !underWay.compareAndSet(false, true)) {
             return engine.server().requestVote(request);
         }

@@ -11,12 +11,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MemoizedSupplier;
 
 /**
@@ -58,6 +60,24 @@ public final class RatisInternals {
             pool.set(division, new Shortcut((ExecutorService) pool.get(division), inline));
         } catch (ReflectiveOperationException e) {
             throw otherRelease(e);
+        }
+    }
+
+    /**
+     * Ratis lets a replica that is not on both sides of its configuration vote only once a leader has called it. The election
+     * of that leader may need its vote.
+     */
+    public static void startVoting(RaftServer.Division division) {
+        synchronized (division) {
+            if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+                try {
+                    Method start = division.getClass().getDeclaredMethod("startAsPeer", RaftPeerRole.class);
+                    start.setAccessible(true);
+                    start.invoke(division, RaftPeerRole.FOLLOWER);
+                } catch (ReflectiveOperationException e) {
+                    throw otherRelease(e);
+                }
+            }
         }
     }
 

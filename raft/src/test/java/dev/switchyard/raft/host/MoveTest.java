@@ -142,6 +142,9 @@ class MoveTest {
             var uncommitted = leading.append(ListMachine.entry("later", 100));
             Hosts.sleep(300); // For that entry to get as far as it may.
             hosts.stop(leader);
+            // Ratis opens a replica that is on one side only as one that cannot vote.
+            Engine oneSided = engineOf(hosts, adding ? "d" : leaver);
+            oneSided.replica().restartIfRunning(oneSided, () -> {});
             hosts.heal();
 
             hosts.append(1, 100);
