@@ -10,4 +10,4 @@ Found by the tester of replication and disks, a model.
 
 **Cost.** None.
 
-**Test.** `DamageExceptionTest`. A real EIO needs root, so no test here makes one. It was checked on btrfs.
+**Test.** `DamageExceptionTest`, and `LastCopyTest.aFileThatTheSystemCannotReadIsReplaced`, which gets a real EIO from `/proc/self/mem`. EIO in the middle of a log needs root, and was checked on btrfs.

@@ -23,6 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,6 +129,22 @@ class LastCopyTest {
 
         hosts.assertAllHeldBy(ABC);
         assertThat(bulk).exists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest", "files/empty"})
+    @EnabledOnOs(OS.LINUX)
+    void aFileThatTheSystemCannotReadIsReplaced(String name) throws IOException {
+        hosts.machine(second).trimKeeping(1).join();
+        hosts.stop(second);
+        Path file = Disk.list(hosts.replicaFolder(second).snapshots()).get(0).resolve(name);
+        Files.delete(file);
+        // Nothing is mapped at address 0, so a read of this gives a real EIO, and needs no root.
+        Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+        hosts.start(second);
+
+        hosts.assertAllHeldBy(ABC);
+        assertThat(Files.isSymbolicLink(file)).isFalse();
     }
 
     @Test
