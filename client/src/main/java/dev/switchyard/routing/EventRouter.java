@@ -159,6 +159,7 @@ public final class EventRouter implements AutoCloseable {
         Consumer<Flight> gather = flight -> byNode.computeIfAbsent(flight.address, unused -> new ArrayList<>())
                 .add(flight);
         for (LogQueue queue : queues) {
+            queue.intake.dropOldSpares(nowMs);
             if (!queue.intake.isIdle()) {
                 queue.advance(leaders.leader(queue.group), nowMs, gather);
             }

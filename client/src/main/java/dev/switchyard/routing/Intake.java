@@ -12,12 +12,15 @@ final class Intake {
 
     private static final int MIN_CAPACITY = 256;
     private static final int MAX_SPARES = 16;
+    private static final long SPARE_MS = 1_000;
+
+    private record Spare(byte[] array, long sinceMs) {}
 
     private final AtomicLong routerBytes;
     private final long maxBytes;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
     /** The arrays of answered chunks, newest first. Writing to new memory costs several times as much. */
-    private final Deque<byte[]> spares = new ArrayDeque<>();
+    private final Deque<Spare> spares = new ArrayDeque<>();
 
     private long sequence;
     /** The size of the larger recent chunks. */
@@ -59,13 +62,20 @@ final class Intake {
     }
 
     /** Takes back the memory of a chunk that nobody reads any more. */
-    void reuse(Chunk answered) {
+    void reuse(Chunk answered, long nowMs) {
         byte[] array = answered.bytes().array();
         if (routerBytes.get() == 0) {
             spares.clear();
         }
         if (spares.size() < MAX_SPARES && array.length <= 2 * Chunk.MAX_BYTES) {
-            spares.push(array);
+            spares.push(new Spare(array, nowMs));
+        }
+    }
+
+    /** No limit counts them, and a router may serve hundreds of logs, each of which was busy once. */
+    void dropOldSpares(long nowMs) {
+        while (!spares.isEmpty() && nowMs - spares.getLast().sinceMs > SPARE_MS) {
+            spares.removeLast();
         }
     }
 
@@ -75,7 +85,7 @@ final class Intake {
             chunks.getLast().trim();
         }
         int capacity = Math.min(Chunk.MAX_BYTES, 2 * expectedBytes + MIN_CAPACITY);
-        byte[] spare = spares.poll();
+        byte[] spare = spares.isEmpty() ? null : spares.pop().array;
         // One that is far too large would hold memory that no limit counts.
         if (spare == null || spare.length < Math.min(capacity, expectedBytes) || spare.length > 8 * capacity) {
             spare = new byte[capacity];

@@ -222,7 +222,7 @@ final class LogQueue {
         }
         // An attempt that was given up may still be read by whoever has it.
         if (!chunk.inDoubt) {
-            intake.reuse(chunk);
+            intake.reuse(chunk, nowMs);
         }
     }
 

@@ -14,6 +14,7 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.transport.TaskLoop;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,11 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class EventRouterTest {
     private static final Bytes EVENT = event();
@@ -239,6 +242,40 @@ class EventRouterTest {
         Stream.generate(() -> EVENT).limit(fit + 1).forEach(run::putRaw);
         offer(route, run.bytes(), fit + 1, 2_000, flights);
         assertThat(flights.stream().map(flight -> flight.chunk.count())).containsExactly(1, fit);
+    }
+
+    @Test
+    @Timeout(20)
+    void aLogThatHasGoneQuietKeepsNoMemoryWhileOthersAreBusy() throws InterruptedException {
+        Partitioner logs = new Partitioner(2, 2, 1);
+        Map<Integer, WeakReference<byte[]>> sent = new ConcurrentHashMap<>();
+        Verdicts accepted = new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {Verdict.ACCEPTED.code()});
+        Carrier carrier = (address, runs) -> {
+            sent.put(
+                    runs.get(0).partition(),
+                    new WeakReference<>(runs.get(0).events().array()));
+            return List.of(CompletableFuture.completedFuture(accepted));
+        };
+        try (EventRouter router = router(logs, group -> "a:1", carrier, RoutingPolicy.forClient(Duration.ofHours(1)))) {
+            router.submit(eventFor(logs, 0), 1, Map.of()).join();
+            while (!sent.get(0).refersTo(null)) {
+                router.submit(eventFor(logs, 1), 1, Map.of()).join();
+                Thread.sleep(400);
+                System.gc();
+            }
+        }
+    }
+
+    private static Bytes eventFor(Partitioner logs, int log) {
+        for (int tenant = 0; ; tenant++) {
+            Encoder event = new Encoder();
+            Bytes name = Bytes.utf8("t" + tenant);
+            EventFormat.write(event, 0, name, name, name, name, new Amount(), Bytes.EMPTY);
+            EventReader reader = new EventReader(event.bytes());
+            if (reader.next() && logs.log(reader) == log) {
+                return event.bytes();
+            }
+        }
     }
 
     private static EventRouter router(Partitioner partitioner, Leaders leaders, Carrier carrier, RoutingPolicy policy) {

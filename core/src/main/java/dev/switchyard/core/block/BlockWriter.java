@@ -11,7 +11,7 @@ public final class BlockWriter {
 
     private final Numbering series = new Numbering();
     private final Numbering sources = new Numbering();
-    private final ColumnWriter columns = new ColumnWriter();
+    private ColumnWriter columns = new ColumnWriter();
     private final ScannedRun single;
     private final @Nullable LongNames limit;
     private boolean fresh = true;
@@ -113,6 +113,14 @@ public final class BlockWriter {
     /** The text that every reader holds until the numbering starts again. */
     public long dictionaryBytes() {
         return series.textBytes() + sources.textBytes();
+    }
+
+    /** Lets go of the buffers, just after {@link #take}. The numbering goes on. */
+    public void shrink() {
+        columns.rests.shrink();
+        columns = new ColumnWriter(columns.rests);
+        series.shrink();
+        sources.shrink();
     }
 
     /**

@@ -29,7 +29,7 @@ final class ColumnWriter {
     /** Its time and amount, and the numbers of its names, id, scale and shape. */
     private static final int WIDEST_NUMBER_BYTES = 28;
 
-    final RestWriter rests = new RestWriter();
+    final RestWriter rests;
 
     private final NumberColumn series = new NumberColumn();
     private final NumberColumn sources = new NumberColumn();
@@ -42,6 +42,14 @@ final class ColumnWriter {
     private final Encoder out = new Encoder();
     private long[] gathered = {};
     private long timeUnitNanos = 1_000_000;
+
+    ColumnWriter() {
+        this(new RestWriter());
+    }
+
+    ColumnWriter(RestWriter rests) {
+        this.rests = rests;
+    }
 
     /** A column at a time, so that each loop is short and its branches always go one way. */
     void add(ScannedRun run, int[] chosen, int count) {

@@ -14,7 +14,7 @@ final class Numbering {
 
     private static final long CHECK = 0xFFFFFFFF00000000L;
 
-    private final Encoder defined = new Encoder();
+    private Encoder defined = new Encoder();
     /** Pairs of words: the high hash; then half the low hash, a note of 12 bits and the number. */
     private long[] slots = new long[16];
 
@@ -102,6 +102,11 @@ final class Numbering {
         Bytes names = defined.bytes();
         defined.truncate(0);
         return names;
+    }
+
+    /** Just after {@link #takeDefined}. */
+    void shrink() {
+        defined = new Encoder();
     }
 
     int definedBytes() {

@@ -32,7 +32,7 @@ final class RestWriter {
 
     private static final int MAX_RECENT = 16;
 
-    private final NumberColumn numbers = new NumberColumn();
+    private NumberColumn numbers = new NumberColumn();
 
     /** By number. */
     private final List<Shape> shapes = new ArrayList<>(List.of(
@@ -43,7 +43,7 @@ final class RestWriter {
     private final Encoder defined = new Encoder();
     private final CommonWords words = new CommonWords();
     private final JsonSpans spans = new JsonSpans();
-    private final Encoder scratch = new Encoder();
+    private Encoder scratch = new Encoder();
     private List<Shape> used = new ArrayList<>();
     private List<Shape> usedBefore = List.of();
 
@@ -247,6 +247,16 @@ final class RestWriter {
         used = new ArrayList<>();
         bytes = 0;
         values = 0;
+    }
+
+    /** Lets go of the buffers of empty columns, and of the last run. */
+    void shrink() {
+        shapes.stream().flatMap(shape -> Arrays.stream(shape.fields)).forEach(FieldWriter::shrink);
+        usedBefore = List.of();
+        numbers = new NumberColumn();
+        scratch = new Encoder();
+        batch = new RestBatch(0);
+        places = new int[0];
     }
 
     /** The shapes defined since the last call, valid until the next definition. */

@@ -46,8 +46,8 @@ final class Admission {
     private long latestNanos;
 
     // The run being judged.
-    private final ScannedRun run;
-    private final Fingerprints fingerprints = new Fingerprints();
+    private ScannedRun run;
+    private Fingerprints fingerprints = new Fingerprints();
     private boolean[] valid = new boolean[256];
     private int[] kept = new int[256];
     private boolean[] inTime = new boolean[256];
@@ -236,6 +236,18 @@ final class Admission {
         BlockWriter waiting = parked.computeIfAbsent(opensAtS, startS -> new BlockWriter(key));
         waiting.add(event, fingerprints);
         parkedBytes += event.length();
+    }
+
+    /** Lets go of the buffers, and of the last run. Call it just after {@link #takeBatch}. */
+    void shrink() {
+        block.shrink();
+        run = new ScannedRun(key);
+        fingerprints = new Fingerprints();
+        valid = new boolean[0];
+        kept = new int[0];
+        inTime = new boolean[0];
+        remembered = new boolean[0];
+        search = null;
     }
 
     /** How large the next batch is so far. */

@@ -54,6 +54,7 @@ public final class PartitionLeader {
     private final ArrayDeque<Fingerprints> spareLists = new ArrayDeque<>();
     private long inFlightBytes;
     private final BatchTimer timer = new BatchTimer();
+    private final BufferUse buffers = new BufferUse();
 
     private long timeS;
     private long epoch;
@@ -104,6 +105,7 @@ public final class PartitionLeader {
             if (admission.mostBytes() + 3L * run.length() > MAX_BATCH_BYTES) {
                 append(admission, null, nowMs);
             }
+            buffers.note(run.array().length);
             try {
                 Verdicts verdicts = admission.judge(run, timeS, realTimeMs, ifLate(backfills), finished, draft);
                 if (verdicts == null) {
@@ -199,6 +201,12 @@ public final class PartitionLeader {
         }
         long news = unrecorded.isEmpty() ? 0 : recordedThrough;
         Bytes entry = judged.takeBatch(barrier, full.number, trimS, news, advance);
+        buffers.note(full.bytes);
+        if (advance != null && buffers.shouldShrink()) {
+            judged.shrink();
+            spareLists.clear();
+            draft = new Draft(draft.number, new Fingerprints());
+        }
         log.append(entry, full.fingerprints.toBytes(MAX_HINT_BYTES), doubtOf(nonce));
     }
 

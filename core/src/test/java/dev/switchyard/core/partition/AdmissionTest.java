@@ -17,6 +17,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -239,6 +240,28 @@ class AdmissionTest {
         assertThat(unapplied.entries.stream().map(Bytes::length)).isNotEmpty().allMatch(length -> length <= 4 << 20);
     }
 
+    @Test
+    void aLogThatHasGoneQuietLetsGoOfItsLastRunAndStillWritesWhatFollowersRead() {
+        WeakReference<byte[]> large = judgeLargeRun();
+        Timeline later = timeline;
+        for (long timeS = NOW_S + 1; timeS < NOW_S + 4; timeS++) {
+            later = later.withTick(timeS);
+            settle(later);
+        }
+        System.gc();
+        assertThat(large.refersTo(null)).isTrue();
+
+        int before = atFollower.all.size();
+        judge(RandomEvents.encode(events.next(2000, 50, 5)));
+        assertThat(atFollower.all).hasSizeGreaterThan(before).isEqualTo(atLeader.all);
+    }
+
+    private WeakReference<byte[]> judgeLargeRun() {
+        Bytes run = RandomEvents.encode(events.next(2000, 50, 5));
+        judge(run);
+        return new WeakReference<>(run.array());
+    }
+
     private static Bytes at(long... timesNanos) {
         return RandomEvents.encode(Arrays.stream(timesNanos)
                 .mapToObj(time -> new Sample("t", "m", "s", "i" + time, time, null, ""))
@@ -265,6 +288,10 @@ class AdmissionTest {
     }
 
     private void settle() {
+        settle(timeline);
+    }
+
+    private void settle(Timeline timeline) {
         for (leader.poll(timeline, Cadence.of(0), 0);
                 !unapplied.entries.isEmpty();
                 leader.poll(timeline, Cadence.of(0), 0)) {
