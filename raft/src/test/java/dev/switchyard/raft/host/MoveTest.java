@@ -137,9 +137,9 @@ class MoveTest {
 
             String slow = adding ? leaver : "d";
             hosts.loseAcksOf(slow);
-            var unfinished = leading.moveTo(List.of(leader, absent, "d"));
+            var unusedMove = leading.moveTo(List.of(leader, absent, "d"));
             await("the first entry is stored", () -> isChanging(hosts, slow));
-            var uncommitted = leading.append(ListMachine.entry("later", 100));
+            var unusedAppend = leading.append(ListMachine.entry("later", 100));
             Hosts.sleep(300); // For that entry to get as far as it may.
             hosts.stop(leader);
             // Ratis opens a replica that is on one side only as one that cannot vote.
