@@ -30,13 +30,22 @@ public final class AdjustmentPages {
 
     /** Hands over all that follow a position and were made before this call. A null tenant means all. */
     public static void read(ClusterApi api, long after, @Nullable String tenant, Consumer<Adjustments> consumer) {
-        long position = after;
-        while (true) {
+        read(api, after, Long.MAX_VALUE, tenant, consumer);
+    }
+
+    /** Likewise, up to a position. */
+    public static void read(
+            ClusterApi api, long after, long through, @Nullable String tenant, Consumer<Adjustments> consumer) {
+        for (long position = after; position < through; ) {
             Adjustments page = api.adjustments(position, tenant, PAGE, Duration.ZERO);
             if (page.next() <= position) {
                 return;
             }
-            consumer.accept(page);
+            consumer.accept(new Adjustments(
+                    page.adjustments().stream()
+                            .filter(each -> each.position() <= through)
+                            .toList(),
+                    Math.min(page.next(), through)));
             position = page.next();
         }
     }

@@ -53,9 +53,7 @@ public record Restating(ClusterApi api, Instant from, Instant to, List<RestatedS
         return spans.stream()
                 .filter(span -> !span.finished())
                 .findFirst()
-                .map(span -> ("`restate --from %s --to %s` has begun and not finished. Wait for it, or if it has"
-                                + " failed, run it again; if it cannot be finished, run it with --abandon")
-                        .formatted(Instant.ofEpochSecond(span.fromS()), Instant.ofEpochSecond(span.untilS())))
+                .map(span -> RestatedSpan.unfinished(span.fromS(), span.untilS()))
                 .orElse(null);
     }
 }

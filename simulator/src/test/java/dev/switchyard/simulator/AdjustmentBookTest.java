@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.node.MemorySealedStore;
@@ -68,6 +72,41 @@ class AdjustmentBookTest {
     }
 
     @Test
+    void aLaterRunWithAnotherBuildEndsTheEarlierWhichThenRecordsAndFinishesNothing() {
+        take(List.of(
+                RestateRuns.beginning(1, HOUR, "v2", "v2-b0", false),
+                RestateRuns.beginning(2, new Window(3600, 0), "v2", "v2-b0", false),
+                RestateRuns.beginning(3, HOUR, "v3", "v3-b0", false),
+                RestateRuns.beginning(4, HOUR, "v3", "v3-b0", false),
+                RestateRuns.beginning(5, HOUR, "v1", "v1-b1", true)));
+        assertThat(new RestateRuns(store).all()).extracting(RestateRuns.Run::id).containsExactly(2L, 3L, 4L);
+
+        take(3, List.of(RestatedSpans.beginningAPiece(HOUR.startS(), HOUR.endS())));
+        take(1, restated(0, row("a", Aggregate.SUM, 10), row("a", Aggregate.SUM, 2)));
+        take(1, List.of(RestatedSpans.finishing(HOUR.startS(), HOUR.endS())));
+        take(3, restated(0, row("a", Aggregate.SUM, 10), row("a", Aggregate.SUM, 3)));
+
+        assertThat(shown(0, null)).containsExactly("1 a restated -7");
+        assertThat(Unfinished.in(store).any()).isTrue();
+        take(List.of(RestatedSpans.finishing(HOUR.startS(), HOUR.endS()), RestateRuns.ending(2)));
+        assertThat(new RestateRuns(store).all()).isEmpty();
+    }
+
+    @Test
+    void theAdjustmentsAreWholeOnlyUpToAPositionAtWhichNothingWasUnfinished() {
+        take(backfill(5, 1, row("a", Aggregate.SUM, 1), WHOLE));
+        take(List.of(RestatedSpans.beginningAPiece(HOUR.startS(), HOUR.endS())));
+        take(restated(1, row("a", Aggregate.SUM, 10), row("a", Aggregate.SUM, 3)));
+        take(List.of(RestatedSpans.beginningAPiece(0, 60)));
+        take(restated(2, row("b", Aggregate.SUM, 10), row("b", Aggregate.SUM, 3)));
+
+        take(List.of(RestatedSpans.finishing(HOUR.startS(), HOUR.endS())));
+        assertThat(Unfinished.in(store).wholeThrough(3)).isEqualTo(1);
+        take(List.of(RestatedSpans.finishing(0, 60)));
+        assertThat(Unfinished.in(store).wholeThrough(3)).isEqualTo(3);
+    }
+
+    @Test
     void aRestatedPeakNeverReplacesABackfillThatItHasNotSeen() {
         take(backfill(5, 1, row("a", Aggregate.MAX, 99), WHOLE));
 
@@ -103,6 +142,14 @@ class AdjustmentBookTest {
 
     private void take(List<AdjustmentSlice> slices) {
         slices.forEach(slice -> book.take(slice, 100, 0));
+    }
+
+    private void take(long run, List<AdjustmentSlice> slices) {
+        for (AdjustmentSlice slice : slices) {
+            Encoder logged = new Encoder();
+            slice.ofRun(run).write(logged);
+            book.take(AdjustmentSlice.read(new Decoder(logged.bytes())), 100, 0);
+        }
     }
 
     private List<String> shown(long after, @Nullable String tenant) {

@@ -183,6 +183,7 @@ class RestateTest {
         assertThat(biller.invoice("crowd", large)).isEqualTo(" / peak 600 1, users 600 600");
 
         assertThat(restate(large, "v1").exits(3).stdout()).contains("the meter users of crowd");
+        restate(large, "v1", "--abandon").exits(0);
         assertThat(biller.invoice("crowd", large)).isEqualTo(" / users 600 600, vm 600 0");
     }
 
@@ -221,7 +222,7 @@ class RestateTest {
 
     @Test
     @Order(5)
-    void aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedOrAbandoned() {
+    void aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedOrAbandoned(@TempDir Path folder) {
         Window span = Window.containing(600, Instant.now().getEpochSecond() - 7200);
         biller.backfill(List.of(
                 event("early", start(span), 1), event("poison", end(span).minusSeconds(1), 1)));
@@ -232,6 +233,13 @@ class RestateTest {
 
         restate(span, "picky").exits(3);
         assertThat(CLUSTER.run(export).exits(1).stderr()).contains("has begun and not finished");
+        assertThatThrownBy(() -> CLUSTER.api().withPatience(Duration.ZERO).usage("early", 10, start(span), end(span)))
+                .hasMessageContaining("has begun and not finished");
+        assertThat(biller.invoice("poison", span))
+                .as("which it has not touched")
+                .isEqualTo(" / calls 1 1");
+        assertThat(CLUSTER.run("backup", folder.resolve("backup")).exits(0).stdout())
+                .contains("Restating has not finished");
         restate(span, "picky", "--abandon").exits(0);
         assertThat(CLUSTER.run(export).exits(0).stdout())
                 .contains("\"early\",\"calls\",2,2,", "\"poison\",\"calls\",1,1,");

@@ -76,10 +76,19 @@ public final class BackupCommand extends ClusterCommand {
         if (start.unsealed() == 0) {
             return "0 windows with events are not sealed yet: it holds every event that was accepted before it began.";
         }
+        if (start.unfinished().any()) {
+            return "Restating has not finished for " + start.unfinished().describe()
+                    + ", and a restored cluster could not finish it. Back up again once it has, or after `restate --abandon`."
+                    + (start.history().unsealed() > 0 ? "\n" + notSealed(start) : "");
+        }
         return start.history().unsealed() > 0
-                ? start.unsealed() + " windows with events are not sealed yet, and so are not in it."
+                ? notSealed(start)
                 : "At least 1 window is not sealed yet, or awaits a backfill: some logs have events that are not in it,"
                         + " or did not answer. If this lasts, see in `switchyard status` whether a job is stuck.";
+    }
+
+    private static String notSealed(Start start) {
+        return start.unsealed() + " windows with events are not sealed yet, and so are not in it.";
     }
 
     private void copyEarlier(Start now, OutputStream draft) throws IOException {

@@ -4,6 +4,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
@@ -75,7 +76,12 @@ public final class RestoreCommand extends ClusterCommand {
         Instant takenBy = backup.takenAt().minus(JUMP);
         clocksJumped = takenBy.isAfter(Instant.now())
                 && takenBy.isAfter(cluster.api().status().logTime());
-        RestoreProgress done = upload(backup);
+        RestoreProgress done = upload(backup, windows);
+        Unfinished unfinished = backup.start().unfinished();
+        if (unfinished.any()) {
+            out.note("WARNING: restating had not finished for " + unfinished.describe()
+                    + ". Exports and some tenants' usage wait there until you accept that with `restate --abandon`.");
+        }
         long completeFromS = done.completeFromS();
         if (completeFromS == Long.MIN_VALUE) {
             return out.result(result(backup, null, List.of()), "Restored " + content + ".");
@@ -114,12 +120,15 @@ public final class RestoreCommand extends ClusterCommand {
     }
 
     /** The last byte ends the restore and starts the windows' retention, which is therefore set before it. */
-    private RestoreProgress upload(BackupFile backup) throws IOException {
+    private RestoreProgress upload(BackupFile backup, List<Window> windows) throws IOException {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
         boolean begun = false;
         try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
             long lastByte = backup.bytes() - 1;
             RestoreProgress progress = offer(api, backup, 0, new byte[0]);
+            if (clocksJumped && progress.offset() == 0) {
+                requireFoundedAfter(windows, backup.start().settings(), progress);
+            }
             while (!progress.done()) {
                 long offset = progress.offset();
                 if (offset == lastByte) {
@@ -137,6 +146,21 @@ public final class RestoreCommand extends ClusterCommand {
             throw begun && !refused
                     ? Failure.unknown("the restore is part done; run it again with the same file: " + e.getMessage())
                     : e;
+        }
+    }
+
+    /**
+     * The file's own time cannot say whether the old cluster ran on after this one's founding, but its windows can. This
+     * cluster would call those complete, and lack their events.
+     */
+    private void requireFoundedAfter(List<Window> windows, Settings settings, RestoreProgress awaited) {
+        long nowS = Math.max(
+                Instant.now().getEpochSecond(), cluster.api().status().logTime().getEpochSecond());
+        for (Window window : windows) {
+            if (awaited.completeFromS() <= window.startS() && window.startS() <= nowS + settings.maxFutureS()) {
+                throw Failure.refused("the old cluster took events for " + window
+                        + ", after this cluster was founded; found a new one, now that the old one has stopped");
+            }
         }
     }
 

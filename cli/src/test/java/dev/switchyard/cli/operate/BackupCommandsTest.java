@@ -113,6 +113,19 @@ class BackupCommandsTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"-3600, 1", "-300, 0"})
+    void afterAJumpAClusterThatWasFoundedBeforeTheOldOnesLastEventsIsRefused(long foundedInS, int exitCode)
+            throws IOException {
+        long foundedS = nowS + foundedInS;
+        progress = new RestoreProgress(true, 0, 1, foundedS + SETTINGS.maxFutureS() + 1, foundedS, null);
+
+        assertThat(run("restore", file(0, nowS + DAY_S, Window.containing(60, nowS - 600))))
+                .as(said::toString)
+                .isEqualTo(exitCode);
+        assertThat(said.toString().contains("found a new one")).isEqualTo(exitCode == 1);
+    }
+
     private int run(String command, Path file) {
         PrintWriter out = new PrintWriter(said);
         return Switchyard.run(out, out, command, file.toString(), "--dir", dir.toString());
@@ -120,7 +133,10 @@ class BackupCommandsTest {
 
     /** With one window, which sealed just before it was taken. */
     private Path file(long foundedS, long takenS) throws IOException {
-        Window window = Window.containing(60, takenS - 1000);
+        return file(foundedS, takenS, Window.containing(60, takenS - 1000));
+    }
+
+    private Path file(long foundedS, long takenS, Window window) throws IOException {
         Encoder out = new Encoder().putRaw(BackupFormat.preamble());
         BackupFormat.writeFrame(start(foundedS, takenS), out);
         BackupFormat.writeFrame(

@@ -137,15 +137,13 @@ public final class ExportCommand implements Subcommand {
                 ? chosen.tiles(ClusterFacts.of(reads.api()).settings().windowsS())
                 : List.of(span);
         // The first wait lets the windows' states be read, and the second covers what came meanwhile.
-        awaitBackfills(reads);
+        awaitCorrections(reads, chosen);
         SortedSet<Window> incomplete = reads.await(spans, allowUnsealed, wait);
         if (!incomplete.isEmpty()) {
             out.note("WARNING: events may be missing from " + Text.count(incomplete.size(), "incomplete window")
                     + ", the first " + incomplete.first() + " and the last " + incomplete.last() + ".");
         }
-        awaitBackfills(reads);
-        Restating before =
-                Restating.now(reads.api(), chosen.from(), chosen.to()).awaitFinished(wait);
+        Restating before = awaitCorrections(reads, chosen);
         Export export = span == null
                 ? new PeriodExport(reads, spans, tenant, chosenFormat())
                 : new WindowExport(reads, span, tenant, chosenFormat());
@@ -156,10 +154,11 @@ public final class ExportCommand implements Subcommand {
         };
     }
 
-    private void awaitBackfills(Reads reads) {
+    private Restating awaitCorrections(Reads reads, Period chosen) throws InterruptedException {
         if (!AdjustmentPages.awaitBackfills(reads.api(), wait)) {
             throw Failure.refused("nothing was exported. Some " + AdjustmentPages.BACKLOG + "; if none is, use --wait");
         }
+        return Restating.now(reads.api(), chosen.from(), chosen.to()).awaitFinished(wait);
     }
 
     private ExportFormat chosenFormat() {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Brings one schema up to date, over connections that its caller opens and closes. */
@@ -63,19 +64,33 @@ final class Copier {
         return stored;
     }
 
-    /** Stores every adjustment made before this call, and returns how many were new. */
-    long copyAdjustments(ClusterFacts cluster, boolean lastPass) {
+    /**
+     * Stores the adjustments up to a position, and returns how many were new. A restatement may take many pages, so all
+     * from its first on are one transaction.
+     */
+    long copyAdjustments(long throughPosition, Instant logTime) {
         LongAdder stored = new LongAdder();
-        AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), null, page -> {
-            page.adjustments().forEach(adjustment -> stage(adjustment, cluster.logTime()));
-            adjustments.finish();
-            stored.add(
-                    sql.update("INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
-                            + Staging.LINE_COLUMNS + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING"));
-            schema.advance(Schema.Position.ADJUSTMENTS, page.next());
+        AtomicBoolean restated = new AtomicBoolean();
+        AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), throughPosition, null, page -> {
+            page.adjustments().forEach(adjustment -> stage(adjustment, logTime));
+            if (page.adjustments().stream().anyMatch(each -> each.reason().equals("restated"))) {
+                restated.set(true);
+            }
+            if (!restated.get() || page.next() == throughPosition) {
+                adjustments.finish();
+                stored.add(sql.update(
+                        "INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
+                                + Staging.LINE_COLUMNS
+                                + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING"));
+                schema.advance(Schema.Position.ADJUSTMENTS, page.next());
+            }
         });
-        merged.storeAll(cluster, lastPass);
+        adjustments.discard(); // Some are left only if another cluster has come to answer.
         return stored.sum();
+    }
+
+    void mergeValues(ClusterFacts cluster, boolean lastPass) {
+        merged.storeAll(cluster, lastPass);
     }
 
     private void stage(Adjustment adjustment, Instant logTime) {

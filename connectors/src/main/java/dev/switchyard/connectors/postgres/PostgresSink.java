@@ -42,6 +42,7 @@ final class PostgresSink {
     private boolean started;
     private long changes;
     private long adjustments;
+    private long heldAfterPosition = -1;
 
     record Summary(long changes, long adjustments, long position) {}
 
@@ -95,14 +96,14 @@ final class PostgresSink {
             Copier copier = new Copier(api, schema, connections, threads);
             for (ClusterFacts now = first; now.clusterId().equals(extent.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
+                boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, Duration.ZERO);
                 History before = extent.history();
                 extent = extent();
                 if (!extent.clusterId().equals(now.clusterId())) {
                     return null;
                 }
                 coverage.noteCopied(before, extent.history(), now.logTime());
-                boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, Duration.ZERO);
-                adjustments += copier.copyAdjustments(now, !follow);
+                copyAdjustments(copier, extent, now, !follow);
                 coverage.showCopiedSizes();
                 schema.prune(now.logTime());
                 databaseOutage.end();
@@ -120,6 +121,20 @@ final class PostgresSink {
         } finally {
             threads.shutdownNow();
             connections.forEach(Sql::close);
+        }
+    }
+
+    /** Those from the start of an unfinished restatement on wait, so that the tables hold it whole or not at all. */
+    private void copyAdjustments(Copier copier, BackupRecord.Start extent, ClusterFacts now, boolean lastPass) {
+        long throughPosition = extent.unfinished().wholeThrough(extent.adjustedThrough());
+        adjustments += copier.copyAdjustments(throughPosition, now.logTime());
+        if (throughPosition == extent.adjustedThrough()) {
+            copier.mergeValues(now, lastPass);
+        } else if (throughPosition != heldAfterPosition) {
+            heldAfterPosition = throughPosition;
+            LOG.warn(
+                    "Adjustments wait until restating has finished for {}",
+                    extent.unfinished().describe());
         }
     }
 

@@ -12,6 +12,8 @@ final class AdjustmentKeys {
     static final byte[] FINDING = key('F');
     static final byte[] RESTATERS = key('V');
     static final byte[] STALE = key('D');
+    static final byte[] RUNS = key('L');
+    static final byte[] UNFINISHED = key('U');
 
     private AdjustmentKeys() {}
 

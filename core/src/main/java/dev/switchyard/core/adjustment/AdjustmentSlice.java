@@ -17,13 +17,17 @@ import java.util.stream.Collectors;
  * @param attempt differs from every other list's, so that slices of two never mix
  * @param number counts from 0
  * @param finding what the guard must hear of if the list is taken; mostly empty
+ * @param run unless 0, it counts only while that one of the {@link RestateRuns} lasts
  */
-public record AdjustmentSlice(Basis basis, long attempt, int number, boolean last, Bytes bytes, Bytes finding) {
+public record AdjustmentSlice(
+        Basis basis, long attempt, int number, boolean last, Bytes bytes, Bytes finding, long run) {
     public static final int MAX_BYTES = 512 * 1024;
 
     private static final int LAST = 1;
     /** The rest of its basis follows. Releases up to 0.3 wrote no more than its first three parts. */
     private static final int WHOLE_BASIS = 2;
+
+    private static final int OF_A_RUN = 4;
 
     /**
      * What the list was computed from, which is how the ledger knows a repeat.
@@ -57,7 +61,11 @@ public record AdjustmentSlice(Basis basis, long attempt, int number, boolean las
 
     /** It only marks something, or asks how a log stands. */
     public static AdjustmentSlice empty(Basis basis) {
-        return new AdjustmentSlice(basis, 0, 0, true, Bytes.EMPTY, Bytes.EMPTY);
+        return new AdjustmentSlice(basis, 0, 0, true, Bytes.EMPTY, Bytes.EMPTY, 0);
+    }
+
+    public AdjustmentSlice ofRun(long id) {
+        return new AdjustmentSlice(basis, attempt, number, last, bytes, finding, id);
     }
 
     /** At least one, as an empty list still moves a partition's cursor. */
@@ -68,19 +76,22 @@ public record AdjustmentSlice(Basis basis, long attempt, int number, boolean las
         List<AdjustmentSlice> slices = new ArrayList<>();
         for (int from = 0; from < all.size(); from += sliceBytes) {
             Bytes part = new Bytes(all.array(), from, Math.min(sliceBytes, all.size() - from));
-            slices.add(new AdjustmentSlice(basis, attempt, slices.size(), part.end() == all.size(), part, finding));
+            slices.add(new AdjustmentSlice(basis, attempt, slices.size(), part.end() == all.size(), part, finding, 0));
         }
         return slices;
     }
 
     public void write(Encoder out) {
         out.putSigned(basis.partition).putVarint(basis.from).putVarint(basis.through);
-        out.putFixed(attempt).putVarint(number).putByte(WHOLE_BASIS | (last ? LAST : 0));
+        out.putFixed(attempt).putVarint(number).putByte(WHOLE_BASIS | (last ? LAST : 0) | (run == 0 ? 0 : OF_A_RUN));
         basis.events.write(out).putVarint(basis.restatements);
         out.putList(
                 new TreeMap<>(basis.builds).entrySet(),
                 each -> out.putString(each.getKey()).putString(each.getValue()));
         out.putBytes(bytes).putBytes(finding);
+        if (run != 0) {
+            out.putFixed(run);
+        }
     }
 
     public static AdjustmentSlice read(Decoder in) {
@@ -88,14 +99,21 @@ public record AdjustmentSlice(Basis basis, long attempt, int number, boolean las
         long attempt = in.getFixed();
         int number = in.getInt();
         int flags = in.getByte();
-        if (flags > (WHOLE_BASIS | LAST)) {
+        if (flags > (OF_A_RUN | WHOLE_BASIS | LAST)) {
             throw new MalformedException("some adjustments have a format that this release does not know");
         }
         if ((flags & WHOLE_BASIS) != 0) {
             basis = new Basis(
                     basis.partition, basis.from, basis.through, EventRange.read(in), in.getVarint(), builds(in));
         }
-        return new AdjustmentSlice(basis, attempt, number, (flags & LAST) != 0, in.getBytes(), in.getBytes());
+        return new AdjustmentSlice(
+                basis,
+                attempt,
+                number,
+                (flags & LAST) != 0,
+                in.getBytes(),
+                in.getBytes(),
+                (flags & OF_A_RUN) == 0 ? 0 : in.getFixed());
     }
 
     private static Map<String, String> builds(Decoder in) {

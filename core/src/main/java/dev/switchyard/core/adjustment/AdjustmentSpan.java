@@ -35,14 +35,16 @@ public record AdjustmentSpan(
      * @param throughPosition the newest that this page took into account, and that the later ones must
      * @param more whether another page may follow
      * @param stale whether some of the span's backfills are {@linkplain StaleBackfills yet to be put right}
+     * @param unfinished all that were restated in part when it was read
      */
-    public record Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more, boolean stale) {
+    public record Page(
+            List<AdjustmentBlock> blocks,
+            long throughPosition,
+            boolean more,
+            boolean stale,
+            List<Unfinished.Span> unfinished) {
         public Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more) {
-            this(blocks, throughPosition, more, false);
-        }
-
-        public Page staleIf(boolean isStale) {
-            return new Page(blocks, throughPosition, more, isStale);
+            this(blocks, throughPosition, more, false, List.of());
         }
 
         public Bytes encode() {
@@ -51,12 +53,18 @@ public record AdjustmentSpan(
             return out.putVarint(throughPosition)
                     .putBoolean(more)
                     .putBoolean(stale)
+                    .putList(unfinished, out::putJson)
                     .bytes();
         }
 
         public static Page decode(Bytes bytes) {
             Decoder in = new Decoder(bytes);
-            return new Page(in.getList(AdjustmentBlock::read), in.getVarint(), in.getBoolean(), in.getBoolean());
+            return new Page(
+                    in.getList(AdjustmentBlock::read),
+                    in.getVarint(),
+                    in.getBoolean(),
+                    in.getBoolean(),
+                    in.getList(each -> each.getJson(Unfinished.Span.class)));
         }
     }
 
@@ -74,7 +82,7 @@ public record AdjustmentSpan(
         return new AdjustmentSpan(first, untilS, rows, afterPosition, page.throughPosition, place);
     }
 
-    public boolean includes(StaleBackfills.Stale stale) {
+    private boolean includes(StaleBackfills.Stale stale) {
         Window window = stale.window();
         return window.sizeS() == first.sizeS()
                 && first.startS() <= window.startS()
@@ -89,7 +97,8 @@ public record AdjustmentSpan(
                 : Objects.requireNonNullElse(rows.buckets(), BucketSet.ALL).stream();
     }
 
-    public Page firstPage(AdjustmentView all) {
+    /** @param unfinished of the same moment as the view */
+    public Page firstPage(AdjustmentView all, Unfinished unfinished) {
         AdjustmentView view = all.through(throughPosition);
         String tenant = rows.tenant();
         List<AdjustmentBlock> found = new ArrayList<>();
@@ -110,6 +119,11 @@ public record AdjustmentSpan(
                 view.visit(after.window, after.position, untilS, bucket, gather);
             }
         });
-        return new Page(found, view.newest(), !hasRoom.getAsBoolean());
+        return new Page(
+                found,
+                view.newest(),
+                !hasRoom.getAsBoolean(),
+                unfinished.stale().stream().anyMatch(this::includes),
+                unfinished.spans());
     }
 }

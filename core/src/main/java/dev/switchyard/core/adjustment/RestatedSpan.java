@@ -3,6 +3,7 @@ package dev.switchyard.core.adjustment;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import java.time.Instant;
 
 /**
  * A span that restating has recorded adjustments for. It does so in pieces, and a sum that is taken between two of them
@@ -11,6 +12,13 @@ import dev.switchyard.protocol.Encoder;
  * @param pieces how many it has begun, in all runs. While this stays the same and it is finished, none is recorded.
  */
 public record RestatedSpan(long fromS, long untilS, long pieces, boolean finished) {
+    /** What a reader that has to wait for one is told. */
+    public static String unfinished(long fromS, long untilS) {
+        return ("`restate --from %s --to %s` has begun and not finished. Wait for it, or if it has"
+                        + " failed, run it again; if it cannot be finished, run it with --abandon")
+                .formatted(Instant.ofEpochSecond(fromS), Instant.ofEpochSecond(untilS));
+    }
+
     Bytes encode() {
         return new Encoder()
                 .putSigned(fromS)

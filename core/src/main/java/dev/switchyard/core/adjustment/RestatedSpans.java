@@ -13,7 +13,7 @@ public record RestatedSpans(SortedStore store) {
         return mark(BEGINS_A_PIECE, fromS, untilS);
     }
 
-    /** It also finishes what earlier runs left undone within the span. */
+    /** It also finishes what earlier runs left undone within the span. Without a run, it abandons them. */
     public static AdjustmentSlice finishing(long fromS, long untilS) {
         return mark(FINISHES, fromS, untilS);
     }
@@ -27,21 +27,42 @@ public record RestatedSpans(SortedStore store) {
         return spans;
     }
 
+    /** Quick, however many have finished. */
+    public List<Unfinished.Span> unfinished() {
+        return unfinishedList().all();
+    }
+
     /** Returns whether it was a mark. */
-    boolean take(AdjustmentSlice.Basis basis) {
+    boolean take(AdjustmentSlice slice, long newestPosition) {
+        AdjustmentSlice.Basis basis = slice.basis();
         long fromS = basis.from();
         long untilS = basis.through();
         if (basis.partition() == BEGINS_A_PIECE) {
-            Bytes before = store.get(AdjustmentKeys.restated(fromS, untilS));
-            long pieces = before.isEmpty() ? 0 : RestatedSpan.decode(before).pieces();
-            put(new RestatedSpan(fromS, untilS, pieces + 1, false));
+            beginAPiece(fromS, untilS, Unfinished.in(store).wholeThrough(newestPosition));
         } else if (basis.partition() == FINISHES) {
+            if (slice.run() == 0) {
+                new RestateRuns(store).endWithin(fromS, untilS);
+            }
+            unfinishedList().removeIf(span -> span.fromS() >= fromS && span.untilS() <= untilS);
             new StaleBackfills(store).forgetWithin(fromS, untilS);
             all().stream()
                     .filter(span -> span.fromS() >= fromS && span.untilS() <= untilS)
                     .forEach(span -> put(new RestatedSpan(span.fromS(), span.untilS(), span.pieces(), true)));
         }
         return basis.partition() == BEGINS_A_PIECE || basis.partition() == FINISHES;
+    }
+
+    void beginAPiece(long fromS, long untilS, long afterPosition) {
+        Bytes before = store.get(AdjustmentKeys.restated(fromS, untilS));
+        long pieces = before.isEmpty() ? 0 : RestatedSpan.decode(before).pieces();
+        put(new RestatedSpan(fromS, untilS, pieces + 1, false));
+        if (unfinished().stream().noneMatch(span -> span.fromS() == fromS && span.untilS() == untilS)) {
+            unfinishedList().add(new Unfinished.Span(fromS, untilS, afterPosition));
+        }
+    }
+
+    private StoredList<Unfinished.Span> unfinishedList() {
+        return new StoredList<>(store, AdjustmentKeys.UNFINISHED, Unfinished.Span.class);
     }
 
     private void put(RestatedSpan span) {

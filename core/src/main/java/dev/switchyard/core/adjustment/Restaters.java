@@ -1,10 +1,6 @@
 package dev.switchyard.core.adjustment;
 
 import dev.switchyard.core.block.EventRange;
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
-import dev.switchyard.protocol.Encoder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -23,8 +19,11 @@ public record Restaters(SortedStore store) {
 
     /** Oldest first. */
     List<Span> all() {
-        Bytes stored = store.get(AdjustmentKeys.RESTATERS);
-        return stored.isEmpty() ? List.of() : new Decoder(stored).getList(in -> in.getJson(Span.class));
+        return list().all();
+    }
+
+    private StoredList<Span> list() {
+        return new StoredList<>(store, AdjustmentKeys.RESTATERS, Span.class);
     }
 
     /** Returns whether it was a mark. */
@@ -32,16 +31,13 @@ public record Restaters(SortedStore store) {
         if (basis.partition() != MARK) {
             return false;
         }
-        List<Span> spans = new ArrayList<>(all());
-        long number = spans.stream().mapToLong(Span::number).max().orElse(0) + 1;
-        spans.removeIf(old -> basis.from() <= old.fromS && old.untilS <= basis.through());
-        spans.add(new Span(
+        long number = all().stream().mapToLong(Span::number).max().orElse(0) + 1;
+        list().removeIf(old -> basis.from() <= old.fromS && old.untilS <= basis.through());
+        list().add(new Span(
                 number,
                 basis.from(),
                 basis.through(),
                 basis.builds().keySet().iterator().next()));
-        Encoder out = new Encoder();
-        store.put(AdjustmentKeys.RESTATERS, out.putList(spans, out::putJson).bytes());
         return true;
     }
 }

@@ -7,7 +7,6 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record StaleBackfills(SortedStore store) {
     private static final int MARK = -5;
+
+    /** Stands for an epoch of an earlier cluster. */
+    private static final long INHERITED = -1;
 
     /**
      * @param epoch that of the recompute
@@ -38,6 +39,11 @@ public record StaleBackfills(SortedStore store) {
             BucketSet buckets,
             String version,
             @Nullable String like) {
+        /** Whether this cluster has its events. */
+        public boolean canBeMended() {
+            return epoch != INHERITED;
+        }
+
         /** Says that a build has restated it. The epoch stands where a backfill counts restatements. */
         public AdjustmentSlice mended(Map<String, String> builds) {
             return AdjustmentSlice.empty(
@@ -46,8 +52,7 @@ public record StaleBackfills(SortedStore store) {
     }
 
     public List<Stale> all() {
-        Bytes stored = store.get(AdjustmentKeys.STALE);
-        return stored.isEmpty() ? List.of() : new Decoder(stored).getList(in -> in.getJson(Stale.class));
+        return list().all();
     }
 
     /** Takes every epoch. The recomputes of releases up to 0.3 have no reach, and their entries must do what they did. */
@@ -59,10 +64,10 @@ public record StaleBackfills(SortedStore store) {
         }
         touchedBy(order, view, routing, settings).forEach((window, buckets) -> {
             if (!Sealing.covers(order.sealedS(), window, routing, settings) && !wasCompared(window, order, routing)) {
-                forget(old -> old.window.equals(window) && old.version.equals(order.version()));
+                list().removeIf(old -> old.window.equals(window) && old.version.equals(order.version()));
                 Stale found = new Stale(
                         epoch.number(), window, BucketSet.of(buckets.stream()), order.version(), order.like());
-                put(Stream.concat(all().stream(), Stream.of(found)).toList());
+                list().add(found);
             }
         });
     }
@@ -111,7 +116,7 @@ public record StaleBackfills(SortedStore store) {
     /** Returns whether it was a mark. */
     boolean take(AdjustmentSlice.Basis basis) {
         if (basis.partition() == MARK) {
-            forget(each -> each.epoch == basis.restatements()
+            list().removeIf(each -> each.epoch == basis.restatements()
                     && each.window.startS() == basis.from()
                     && each.window.endS() == basis.through());
         }
@@ -120,18 +125,14 @@ public record StaleBackfills(SortedStore store) {
 
     /** An operator has restated that span, or given it up. */
     void forgetWithin(long fromS, long untilS) {
-        forget(each -> fromS <= each.window.startS() && each.window.endS() <= untilS);
+        list().removeIf(each -> fromS <= each.window.startS() && each.window.endS() <= untilS);
     }
 
-    private void forget(Predicate<Stale> done) {
-        List<Stale> before = all();
-        if (before.stream().anyMatch(done)) {
-            put(before.stream().filter(done.negate()).toList());
-        }
+    void inherit(Stale old) {
+        list().add(new Stale(INHERITED, old.window, old.buckets, old.version, old.like));
     }
 
-    private void put(List<Stale> all) {
-        Encoder out = new Encoder();
-        store.put(AdjustmentKeys.STALE, out.putList(all, out::putJson).bytes());
+    private StoredList<Stale> list() {
+        return new StoredList<>(store, AdjustmentKeys.STALE, Stale.class);
     }
 }

@@ -1,6 +1,7 @@
 package dev.switchyard.core.backup;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.rows.RowReader;
@@ -26,6 +27,7 @@ public sealed interface BackupRecord {
      * @param adjustedThrough the position of the newest adjustment; 0 if there is none
      * @param logsAhead how many logs could not vouch that the ledger had all their events and backfills; null if the
      *     release that took the backup did not ask them
+     * @param unfinished as of {@code adjustedThrough}
      */
     record Start(
             String clusterId,
@@ -33,20 +35,22 @@ public sealed interface BackupRecord {
             Retention retention,
             History history,
             long adjustedThrough,
-            @Nullable Integer logsAhead)
+            @Nullable Integer logsAhead,
+            Unfinished unfinished)
             implements BackupRecord {
         public Start {
             Stream.of(clusterId, settings, retention, history).forEach(Objects::requireNonNull);
+            unfinished = Objects.requireNonNullElse(unfinished, Unfinished.NONE); // Releases up to 0.3 had none.
         }
 
         /** Of a history without adjustments, which no log is ahead of. */
         public Start(String clusterId, Settings settings, Retention retention, History history) {
-            this(clusterId, settings, retention, history, 0, 0);
+            this(clusterId, settings, retention, history, 0, 0, Unfinished.NONE);
         }
 
-        /** How many windows with events the backup lacks, at least. None means that it holds every event. */
+        /** How many windows with events the backup lacks or holds half corrected, at least. None means that it holds every event. */
         public int unsealed() {
-            return Math.max(history.unsealed(), logsAhead != null && logsAhead > 0 ? 1 : 0);
+            return Math.max(history.unsealed(), (logsAhead != null && logsAhead > 0) || unfinished.any() ? 1 : 0);
         }
     }
 

@@ -137,6 +137,11 @@ public final class LedgerReads {
         return archive.adjustments.view().through(restoration.isAwaited() ? 0 : Long.MAX_VALUE);
     }
 
+    /** The adjustments up to it came from a backup. */
+    public long inheritedPosition() {
+        return restoration.inheritedPosition();
+    }
+
     public List<StaleBackfills.Stale> staleBackfills() {
         return new StaleBackfills(adjustments().store()).all();
     }

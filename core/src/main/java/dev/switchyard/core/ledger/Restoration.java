@@ -99,6 +99,10 @@ final class Restoration {
                 && window.startS() <= Math.min(start.history().newest().timeS(), progress.firstTickS());
     }
 
+    long inheritedPosition() {
+        return parser.adjustedThrough();
+    }
+
     /** The old cluster's feed went on after the backup, and a reader that followed it must miss nothing of this one. */
     long leastPosition() {
         return wanted ? progress.firstTickS() << POSITION_SHIFT : 0;
@@ -156,6 +160,10 @@ final class Restoration {
             end.keptFromS()
                     .forEach((sizeS, startS) ->
                             archive.dropBefore(new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS)))));
+            Start start = parser.start();
+            if (start != null && !progress.group().isLedgerShard()) {
+                start.unfinished().restoreTo(archive.adjustments.view().store());
+            }
             // However old the file is, its windows get a whole retention here.
             archive.sealingTimes.restart(progress.timeS());
         }
@@ -200,6 +208,11 @@ final class Restoration {
         if (logsAhead > 0) {
             throw new MalformedException("--nothing-lost cannot be true: when the backup was taken, " + logsAhead
                     + " logs had events or backfills that were not in it yet, or did not answer");
+        }
+        if (start.unfinished().any()) {
+            throw new MalformedException(
+                    "--nothing-lost cannot be true: when the backup was taken, restating had not finished for "
+                            + start.unfinished().describe());
         }
     }
 

@@ -53,7 +53,7 @@ public final class BackfillMender implements AutoCloseable {
             if (Loop.nowMs() >= restUntilMs && isOnDuty.getAsBoolean() && hasNewRecompute()) {
                 RemoteAdjustments.Cut cut = node.ledger().adjustments().cut().join();
                 mendedEpoch = cut.mendedEpoch();
-                cut.due().forEach(this::mend);
+                cut.due().stream().filter(StaleBackfills.Stale::canBeMended).forEach(this::mend);
             }
         } catch (RuntimeException e) {
             LOG.debug("The ledger did not say which backfills are stale", e);

@@ -3,6 +3,8 @@ package dev.switchyard.server.audit;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.StaleBackfills;
@@ -78,6 +80,9 @@ final class Restatement {
     /** By {@link RowShare#meterOf}, the names of the distinct meters that differ, and that were compared in parts. */
     private final Map<Long, String> cutMeters = new HashMap<>();
 
+    /** Among the {@link RestateRuns}; 0 until it may record. */
+    private long run;
+
     private @Nullable String leftOut;
     private long count;
     private boolean hasOffered;
@@ -109,26 +114,26 @@ final class Restatement {
     static void mend(Services node, StaleBackfills.Stale stale, String version, Build build) {
         Window window = stale.window();
         Restatement one = new Restatement(node, window, List.of(window.sizeS()), version, build, false, false);
-        one.check();
-        one.restateOrSplit(new Piece(window, stale.buckets(), RowShare.ALL));
-        if (one.leftOut != null) {
-            throw new Problem(409, one.leftOut + " has too many members to restate on this node");
-        }
-        one.adjustments.offer(stale.mended(Map.of(version, build.id()))).join();
+        one.check(stale.buckets());
+        one.asARun(() -> {
+            // An operator may have restated it since it was listed.
+            if (one.cut().due().contains(stale)) {
+                one.restateOrSplit(new Piece(window, stale.buckets(), RowShare.ALL));
+                if (one.leftOut != null) {
+                    throw new Problem(409, one.leftOut + " has too many members to restate on this node");
+                }
+                one.offer(stale.mended(Map.of(version, build.id())));
+            }
+        });
     }
 
     RestateReport run() {
         try {
-            check();
-            List<BackfillCursor> before = cut().cursors();
-            restateAll();
-            if (!dryRun) {
-                takeOverBackfills(before);
-            }
-            if (!dryRun && leftOut == null) {
-                adjustments
-                        .offer(RestatedSpans.finishing(whole.startS(), whole.endS()))
-                        .join();
+            check(BucketSet.ALL);
+            if (dryRun) {
+                restateAll();
+            } else {
+                asARun(this::recordAll);
             }
         } catch (CompletionException | Problem e) {
             throw explained(Futures.cause(e));
@@ -146,6 +151,33 @@ final class Restatement {
                 .forEach(sizeS -> windows.put(
                         Durations.format(sizeS), Recount.within(whole, sizeS).count()));
         return new RestateReport(version, build.id(), dryRun, windows, count, listed);
+    }
+
+    private void asARun(Runnable work) {
+        run = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        try {
+            offer(RestateRuns.beginning(run, whole, version, build.id(), !marksSpan));
+            work.run();
+            cut(); // If the run has lasted until now, the ledger has taken all that it offered.
+        } finally {
+            adjustments
+                    .offer(RestateRuns.ending(run))
+                    .exceptionally(failure -> BackfillStanding.START)
+                    .join();
+        }
+    }
+
+    private void offer(AdjustmentSlice slice) {
+        adjustments.offer(slice.ofRun(run)).join();
+    }
+
+    private void recordAll() {
+        List<BackfillCursor> before = cut().cursors();
+        restateAll();
+        takeOverBackfills(before);
+        if (leftOut == null) {
+            offer(RestatedSpans.finishing(whole.startS(), whole.endS()));
+        }
     }
 
     private void restateAll() {
@@ -168,16 +200,19 @@ final class Restatement {
      */
     private void takeOverBackfills(List<BackfillCursor> before) {
         hasOffered = true;
-        adjustments
-                .offer(Restaters.mark(whole.startS(), whole.endS(), version, build.id()))
-                .join();
+        offer(Restaters.mark(whole.startS(), whole.endS(), version, build.id()));
         if (!cut().cursors().equals(before)) {
             restateAll();
         }
     }
 
     private RemoteAdjustments.Cut cut() {
-        return adjustments.cut().join().requireCurrent(Map.of(version, build.id()));
+        RemoteAdjustments.Cut cut = adjustments.cut().join().requireCurrent(Map.of(version, build.id()));
+        if (run != 0 && cut.runs().stream().noneMatch(each -> each.id() == run)) {
+            throw new Problem(
+                    409, "another `restate` of these windows, with another build or --abandon, has taken over");
+        }
+        return cut;
     }
 
     private Problem explained(Throwable failure) {
@@ -190,12 +225,14 @@ final class Restatement {
         return failure instanceof Problem problem ? problem : new Problem(503, String.valueOf(failure.getMessage()));
     }
 
-    private void check() {
-        IntStream.range(0, cut().cursors().size())
+    private void check(BucketSet buckets) {
+        RemoteAdjustments.Cut cut = cut();
+        IntStream.range(0, cut.cursors().size())
                 .mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
                 .toList()
                 .forEach(CompletableFuture::join);
         recount.requireSealed(whole);
+        recount.requireNoneInherited(whole, buckets, cut.inheritedPosition());
     }
 
     /** Returns the sets of buckets that turned out to fit, which the next span begins with. */
@@ -278,7 +315,7 @@ final class Restatement {
             List<AdjustmentBlock> some = wanted.subList(from, Math.min(wanted.size(), from + BLOCKS_AT_ONCE));
             AdjustmentSlice.cut(
                             basis, ThreadLocalRandom.current().nextLong(), some, Bytes.EMPTY, AdjustmentSlice.MAX_BYTES)
-                    .forEach(slice -> adjustments.offer(slice).join());
+                    .forEach(this::offer);
         }
         Map<Window, List<AdjustmentBlock>> later = recount.adjustmentsOf(piece, seenPosition, Long.MAX_VALUE);
         return wanted.stream()
@@ -290,9 +327,7 @@ final class Restatement {
     private void beginAPiece() {
         hasOffered = true;
         if (marksSpan) {
-            adjustments
-                    .offer(RestatedSpans.beginningAPiece(whole.startS(), whole.endS()))
-                    .join();
+            offer(RestatedSpans.beginningAPiece(whole.startS(), whole.endS()));
         }
     }
 

@@ -3,9 +3,11 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.StaleBackfills;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.ledger.LedgerReads;
@@ -62,7 +64,10 @@ final class AdjustmentQuestions {
                         .toList(),
                 reads.leastBuilds(),
                 due,
-                stale.isEmpty() ? reads.epoch() : 0);
+                stale.stream().anyMatch(StaleBackfills.Stale::canBeMended) ? 0 : reads.epoch(),
+                Unfinished.in(view.store()),
+                new RestateRuns(view.store()).all(),
+                reads.inheritedPosition());
     }
 
     private static Question page(RemoteAdjustments.PageQuery query, long waitMs) {
@@ -88,8 +93,8 @@ final class AdjustmentQuestions {
         return Question.inTwoParts(
                         reads -> {
                             AdjustmentView view = reads.adjustments();
-                            boolean stale = reads.staleBackfills().stream().anyMatch(span::includes);
-                            return () -> span.firstPage(view).staleIf(stale).encode();
+                            Unfinished unfinished = Unfinished.in(view.store());
+                            return () -> span.firstPage(view, unfinished).encode();
                         },
                         threads -> threads.of(span.rows()))
                 .after(null);

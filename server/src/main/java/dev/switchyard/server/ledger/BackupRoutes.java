@@ -54,8 +54,8 @@ public final class BackupRoutes {
     /** The logs speak first, so that whatever they vouch for is in the history that is read after them. */
     private CompletableFuture<Response> start() {
         return logs.ask()
-                .thenCompose(duesS ->
-                        ledger.history().thenCombine(adjustments.cut(), (history, cut) -> start(history, cut, duesS)));
+                .thenCompose(duesS -> ledger.history()
+                        .thenCompose(history -> adjustments.cut().thenApply(cut -> start(history, cut, duesS))));
     }
 
     private Response start(Optional<History> found, RemoteAdjustments.Cut cut, List<Long> duesS) {
@@ -64,7 +64,13 @@ public final class BackupRoutes {
         long sealedS = history.newest().sealedThroughS();
         int logsAhead = (int) duesS.stream().filter(dueS -> dueS > sealedS).count();
         return Response.json(new BackupRecord.Start(
-                charter.clusterId(), charter.settings(), link.retention(), history, cut.newest(), logsAhead));
+                charter.clusterId(),
+                charter.settings(),
+                link.retention(),
+                history,
+                cut.newest(),
+                logsAhead,
+                cut.unfinished()));
     }
 
     /** An older command leaves out what it does not know, and calls its file whole. All of them ask for windows. */
@@ -76,7 +82,7 @@ public final class BackupRoutes {
             boolean holds = history.stream()
                     .flatMap(each -> each.eras().stream())
                     .anyMatch(era -> !era.holds().isEmpty());
-            if (holds || cut.newest() > 0) {
+            if (holds || cut.newest() > 0 || cut.unfinished().any()) {
                 throw new Problem(
                         409,
                         "this backup command is older than the cluster, and could leave part of its history out; upgrade it");

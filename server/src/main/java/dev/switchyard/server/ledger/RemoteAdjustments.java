@@ -5,8 +5,10 @@ import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.StaleBackfills;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
@@ -29,6 +31,7 @@ public final class RemoteAdjustments {
      * @param leastBuilds by patched version, the oldest build whose adjustments are taken
      * @param due the sealed windows whose backfills are stale
      * @param mendedEpoch no recompute up to this epoch has left a stale backfill, even in an unsealed window
+     * @param inheritedPosition the adjustments up to it came from a backup
      */
     public record Cut(
             long newest,
@@ -36,7 +39,10 @@ public final class RemoteAdjustments {
             List<RestatedSpan> restated,
             Map<String, String> leastBuilds,
             List<StaleBackfills.Stale> due,
-            long mendedEpoch) {
+            long mendedEpoch,
+            Unfinished unfinished,
+            List<RestateRuns.Run> runs,
+            long inheritedPosition) {
         /** A node's own copy of the builds may be old. */
         public Cut requireCurrent(Map<String, String> builds) {
             if (Build.isAnyOlder(builds, leastBuilds)) {

@@ -3,6 +3,10 @@ package dev.switchyard.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.RestatedSpans;
+import dev.switchyard.core.adjustment.StaleBackfills;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.End;
@@ -328,6 +332,25 @@ class RestoreTest {
         assertThat(fresh.read(new Window(3600, HOUR_S + 10_800)).origin()).isEqualTo(Origin.OWN);
     }
 
+    @Test
+    void correctionsThatWereUnfinishedInTheBackupStaySoUntilTheyAreAbandoned() throws IOException {
+        Ledger old = withSealedHour();
+        StaleBackfills.Stale stale = new StaleBackfills.Stale(3, MINUTE, BucketSet.of(IntStream.of(7)), "v1", null);
+        new Unfinished(List.of(new Unfinished.Span(HOUR.startS(), HOUR.endS(), 0)), List.of(stale))
+                .restoreTo(old.store.adjustments());
+        Ledger fresh = new Ledger(SETTINGS, true, "v1", HOUR_S + 7200);
+        assertThat(fresh.restore(old.backup(), true).refusal()).contains("restating had not finished");
+
+        assertThat(fresh.restore(old.backup(), false).done()).isTrue();
+        fresh.restart();
+
+        assertThat(Unfinished.in(fresh.store.adjustments())).isEqualTo(Unfinished.in(old.store.adjustments()));
+        assertThat(fresh.state.reads().staleBackfills()).singleElement().matches(each -> !each.canBeMended());
+        List<AdjustmentSlice> abandon = List.of(RestatedSpans.finishing(HOUR.startS(), HOUR.endS()));
+        fresh.state.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, abandon).encode());
+        assertThat(Unfinished.in(fresh.store.adjustments())).isEqualTo(Unfinished.NONE);
+    }
+
     private static Bytes rows() {
         Encoder rows = new Encoder();
         for (int i = 0; i < 20; i++) {
@@ -403,7 +426,14 @@ class RestoreTest {
             Encoder out = new Encoder().putRaw(BackupFormat.preamble());
             long adjustedThrough = backfill == null ? 0 : backfill.lastPosition();
             BackupFormat.writeFrame(
-                    new Start("cluster", settings, Retention.defaults(settings), history, adjustedThrough, logsAhead),
+                    new Start(
+                            "cluster",
+                            settings,
+                            Retention.defaults(settings),
+                            history,
+                            adjustedThrough,
+                            logsAhead,
+                            Unfinished.in(store.adjustments())),
                     out);
             if (backfill != null) {
                 BackupFormat.writeFrame(new BackupRecord.Adjusted(backfill), out);

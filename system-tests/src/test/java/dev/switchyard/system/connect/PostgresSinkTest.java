@@ -10,12 +10,16 @@ import com.sun.net.httpserver.HttpServer;
 import dev.switchyard.cli.Switchyard;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.connectors.postgres.DatabaseUrl;
+import dev.switchyard.job.Event;
+import dev.switchyard.job.Job;
+import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.system.Cli;
 import dev.switchyard.system.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -25,6 +29,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -375,6 +380,35 @@ class PostgresSinkTest {
         assertThat(postgres.sql("SELECT sum FROM lost.superseded_adjustments")).containsExactly("100", "100");
         assertThat(postgres.sql("SELECT sum FROM lost.superseded_totals")).containsExactly("1000");
         assertThat(inView("afresh", "lost")).containsExactly("4 11");
+    }
+
+    @Test
+    void aRestatementThatFailsHalfWayIsNotCopiedUntilItIsAbandoned() throws IOException {
+        Instant from = Instant.ofEpochSecond(Instant.now().getEpochSecond() / 600 * 600 - 7200);
+        Instant to = from.plusSeconds(600);
+        backfill("halved", from, 1);
+        backfill("halved", to.minusSeconds(1), 10);
+        CLUSTER.done("deploy", "picky", "--jar", CLUSTER.jar(DoublesButFailsOnTen.class));
+        Object[] restate = {"restate", "--from", from, "--to", to, "--with", "picky", "--abandon"};
+
+        CLUSTER.run(Arrays.copyOf(restate, restate.length - 1)).exits(3);
+        sink(CLUSTER, "halved").exits(3);
+        assertThat(inView("halved")).containsExactly("2 11", "4 11");
+
+        CLUSTER.done(restate);
+        sink(CLUSTER, "halved").exits(0);
+        assertThat(inView("halved")).containsExactly("2 12", "4 12");
+    }
+
+    public static final class DoublesButFailsOnTen implements Job {
+        @Override
+        public void process(Event event, Meters meters) {
+            if (BigDecimal.TEN.equals(event.value())) {
+                throw new IllegalStateException("no such plan");
+            }
+            meters.addAsSent();
+            meters.addAsSent();
+        }
     }
 
     private static void backfill(String tenant, Instant time, int value) throws IOException {

@@ -2,6 +2,7 @@ package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
@@ -10,6 +11,7 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The adjustments of one read, as of one position. They may be too many to hold, so a first pass only notes the rows that
@@ -35,6 +38,8 @@ final class SpanAdjustments {
 
     private final Map<Window, RowTable> replaced = new TreeMap<>();
     private final List<AdjustmentBlock> kept = new ArrayList<>();
+    private final Set<Unfinished.Span> unfinished = new HashSet<>();
+    private Unfinished.@Nullable Span restatedInPart;
     private long throughPosition = Long.MAX_VALUE;
     private boolean stale;
     private long bytes;
@@ -62,6 +67,7 @@ final class SpanAdjustments {
     }
 
     private void note(AdjustmentBlock block) {
+        unfinished.stream().filter(span -> span.holds(block)).findAny().ifPresent(span -> restatedInPart = span);
         for (RowReader row = new RowReader(block.rows()); row.next(); ) {
             if (row.state().replaces()) {
                 RowTable ofWindow = replaced.computeIfAbsent(block.window(), first -> new RowTable());
@@ -84,6 +90,11 @@ final class SpanAdjustments {
     /** Whether a recompute has yet to put some of them right. */
     boolean areStale() {
         return stale;
+    }
+
+    /** Null unless some of them are from a restatement that has not finished. */
+    Unfinished.@Nullable Span restatedInPart() {
+        return restatedInPart;
     }
 
     boolean areMany() {
@@ -122,6 +133,7 @@ final class SpanAdjustments {
                         page -> {
                             throughPosition = page.throughPosition();
                             stale |= page.stale();
+                            unfinished.addAll(page.unfinished());
                             page.blocks().forEach(visitor);
                             AdjustmentSpan rest = span.after(page);
                             return rest == null

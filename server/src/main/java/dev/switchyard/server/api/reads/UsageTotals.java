@@ -1,5 +1,7 @@
 package dev.switchyard.server.api.reads;
 
+import dev.switchyard.core.adjustment.RestatedSpan;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.spill.PageCursor;
@@ -51,6 +53,10 @@ record UsageTotals(int group, SpanAdjustments adjustments, AdjustedRows adjusted
                     503,
                     "the backfills of a recomputed window are being restated; ask again, and if this lasts, export names"
                             + " the span to restate");
+        }
+        Unfinished.Span span = adjustments.restatedInPart();
+        if (sealed && span != null) {
+            throw new Problem(503, RestatedSpan.unfinished(span.fromS(), span.untilS()));
         }
     }
 

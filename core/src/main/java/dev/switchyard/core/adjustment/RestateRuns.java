@@ -1,0 +1,73 @@
+package dev.switchyard.core.adjustment;
+
+import dev.switchyard.core.block.EventRange;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The runs of restating that may record. Two with different builds would leave the windows that they share mixed, so the
+ * later ends the earlier. That needs no guess at whether the earlier one's node is alive.
+ */
+public record RestateRuns(SortedStore store) {
+    private static final int BEGINS = -6;
+    private static final int BEGINS_IF_FREE = -7;
+    private static final int ENDS = -8;
+
+    /**
+     * @param id not 0
+     * @param yields whether the cluster began it by itself, so that it must not end an operator's
+     */
+    public record Run(long id, long fromS, long untilS, String build, boolean yields) {
+        private boolean clashesWith(Run other) {
+            return fromS < other.untilS && other.fromS < untilS && !build.equals(other.build);
+        }
+    }
+
+    public static AdjustmentSlice beginning(long id, Window span, String version, String build, boolean yields) {
+        int kind = yields ? BEGINS_IF_FREE : BEGINS;
+        return AdjustmentSlice.empty(new AdjustmentSlice.Basis(
+                        kind, span.startS(), span.endS(), EventRange.ALL, 0, Map.of(version, build)))
+                .ofRun(id);
+    }
+
+    public static AdjustmentSlice ending(long id) {
+        return AdjustmentSlice.empty(new AdjustmentSlice.Basis(ENDS, 0, 0)).ofRun(id);
+    }
+
+    public List<Run> all() {
+        return list().all();
+    }
+
+    /** Returns whether that is all: it was a mark, or its run has ended. */
+    boolean take(AdjustmentSlice slice) {
+        if (slice.run() == 0) {
+            return false;
+        }
+        AdjustmentSlice.Basis basis = slice.basis();
+        boolean running = all().stream().anyMatch(run -> run.id == slice.run());
+        if (basis.partition() == ENDS) {
+            list().removeIf(run -> run.id == slice.run());
+        } else if (!running && (basis.partition() == BEGINS || basis.partition() == BEGINS_IF_FREE)) {
+            String build = basis.builds().values().iterator().next();
+            begin(new Run(slice.run(), basis.from(), basis.through(), build, basis.partition() == BEGINS_IF_FREE));
+        }
+        return !running || basis.partition() <= BEGINS;
+    }
+
+    private void begin(Run run) {
+        if (!run.yields || all().stream().noneMatch(other -> !other.yields && other.clashesWith(run))) {
+            list().removeIf(run::clashesWith);
+            list().add(run);
+        }
+    }
+
+    /** An operator has given that span up. */
+    void endWithin(long fromS, long untilS) {
+        list().removeIf(run -> fromS <= run.fromS && run.untilS <= untilS);
+    }
+
+    private StoredList<Run> list() {
+        return new StoredList<>(store, AdjustmentKeys.RUNS, Run.class);
+    }
+}
