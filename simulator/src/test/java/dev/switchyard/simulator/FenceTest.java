@@ -13,6 +13,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -24,6 +25,8 @@ import dev.switchyard.simulator.node.MemorySealedStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The ledger's side of a patch, and of a recompute that does not end. It restarts at every entry. */
@@ -75,7 +78,7 @@ class FenceTest {
     }
 
     @Test
-    void itAlsoListsThoseOfWhichTheOldBuildMadeNoRow() {
+    void itAlsoListsThoseThatMadeNoRowOrThatAnotherVersionComputed() {
         tickThrough(1);
         List<AdjustmentBlock> dropped = List.of(
                 AdjustmentBlock.empty(WINDOW, 7, "v1"),
@@ -87,8 +90,25 @@ class FenceTest {
         assertThat(ledger.reads().adjustments().newest()).isZero();
         assertThat(ledger.reads().staleBackfills()).singleElement().satisfies(stale -> {
             assertThat(stale.window()).isEqualTo(WINDOW);
-            assertThat(stale.buckets().stream()).containsExactly(7);
+            assertThat(stale.buckets().stream()).containsExactly(7, 8);
         });
+    }
+
+    @Test
+    void theyGoToTheRecomputesCodeWhileSomeVersionHasItAndElseWhereANewBackfillWould() {
+        StaleBackfills.Stale stale = new StaleBackfills.Stale(1, WINDOW, BucketSet.ALL, "v2", "v2-b1", "v3");
+
+        assertThat(menderOf(stale, "v1-b0", "v2-b1", "v3-b0")).isEqualTo("v2");
+        assertThat(menderOf(stale, "v1-b0", "v2-b2", "v3-b0")).isEqualTo("v3");
+        assertThat(menderOf(stale, "v1-b0", "v2-b2")).isEqualTo("v2");
+        assertThat(menderOf(stale, "v1-b0")).isEqualTo("v1");
+    }
+
+    private String menderOf(StaleBackfills.Stale stale, String... builds) {
+        return stale.mender(
+                Stream.of(builds)
+                        .collect(Collectors.toMap(id -> id.substring(0, 2), id -> new Build(id, null, Map.of()))),
+                timeline.routing());
     }
 
     private void recompute() {

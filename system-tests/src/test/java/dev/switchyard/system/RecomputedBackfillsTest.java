@@ -47,7 +47,16 @@ class RecomputedBackfillsTest {
 
         CLUSTER.done("patch", "v1", "--like", "good", "--recompute");
 
+        // The later build bills later events, and those stay as it billed them.
+        CLUSTER.done("patch", "v1", "--set", "scale=1000");
+        biller.user().send(List.of(event("doubled", Instant.now(), 1)));
+
         Cli export = CLUSTER.run("export", "--from", start(large), "--to", end(large), "--wait", "2m");
-        assertThat(export.exits(0).stdout()).contains("\"dropped\",\"calls\",1,7,", "\"doubled\",\"calls\",1,5,");
+        assertThat(export.exits(0).stdout()).contains("\"dropped\",\"calls\",1,7,");
+        assertThat(biller.adjustments("doubled"))
+                .filteredOn(each ->
+                        each.reason().equals("restated") && each.window().equals("30s"))
+                .extracting(each -> each.sum().intValueExact())
+                .containsExactly(-5);
     }
 }

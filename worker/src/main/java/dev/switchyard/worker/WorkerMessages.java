@@ -75,7 +75,9 @@ public final class WorkerMessages {
             out.putBoolean(audit != null);
             if (audit != null) {
                 out.putVarint(audit.window().sizeS()).putSigned(audit.window().startS());
-                audit.backfilled().write(out.putBytes(Bytes.of(audit.buckets().toBytes())));
+                audit.backfilled()
+                        .write(out.putBytes(Bytes.of(audit.buckets().toBytes())))
+                        .putBoolean(audit.onlyBackfilled());
             }
             return task.events().write(out).putRaw(from.encode()).bytes();
         }
@@ -100,7 +102,8 @@ public final class WorkerMessages {
             return new Task.Scope(
                     new Window(in.getVarint(), in.getSigned()),
                     BucketSet.fromBytes(in.getBytes().copy()),
-                    BackfillCursor.read(in));
+                    BackfillCursor.read(in),
+                    in.getBoolean());
         }
     }
 

@@ -54,6 +54,11 @@ public final class RestateCommand extends ClusterCommand {
         String query = span + "&with=" + ClusterApi.escape(version) + "&dry_run=" + dryRun;
         JsonNode reply = connect().postOnce("/v1/restate" + query, TIMEOUT);
         RestateReport report = Operator.convert(reply, RestateReport.class);
+        if (!report.leftOut().isEmpty()) {
+            out.note("WARNING: these windows lie only partly in the span, and are NOT restated: "
+                    + String.join(", ", report.leftOut())
+                    + ". An invoice for a period that holds one of them is taken from it, so restate them whole.");
+        }
         return out.result(reply, summary(report) + differences(report));
     }
 

@@ -41,18 +41,8 @@ final class AdjustmentKeys {
     }
 
     /** Holds an {@linkplain AdjustmentBlock#empty empty block}. */
-    static byte[] dropped(Window window, int bucket, String version) {
-        return new Encoder()
-                .putRaw(Bytes.of(droppedFrom(window)))
-                .putVarint(bucket)
-                .putString(version)
-                .bytes()
-                .copy();
-    }
-
-    /** Comes before that window's, and after those of earlier windows of its size. */
-    static byte[] droppedFrom(Window window) {
-        return key('E', window.sizeS(), window.startS());
+    static byte[] dropped(Window window, int bucket) {
+        return key('E', window.sizeS(), window.startS(), bucket);
     }
 
     /** Holds a {@link RestatedSpan}. */

@@ -19,10 +19,6 @@ public record BackfillStanding(BackfillCursor cursor, List<Restaters.Span> resta
 
     /** Null if the window was never restated. */
     public @Nullable String restaterOf(Window window) {
-        return restaters.stream()
-                .filter(each -> each.fromS() <= window.startS() && window.endS() <= each.untilS())
-                .reduce((older, newer) -> newer)
-                .map(Restaters.Span::version)
-                .orElse(null);
+        return Restaters.lastOf(window, restaters).map(Restaters.Span::version).orElse(null);
     }
 }

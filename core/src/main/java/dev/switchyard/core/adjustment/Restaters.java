@@ -1,15 +1,17 @@
 package dev.switchyard.core.adjustment;
 
 import dev.switchyard.core.block.EventRange;
+import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The versions that spans were restated with. Each computes the later backfills of the windows within its span. */
 public record Restaters(SortedStore store) {
     private static final int MARK = -4;
 
     /** @param number counts restatements from 1 */
-    public record Span(long number, long fromS, long untilS, String version) {}
+    public record Span(long number, long fromS, long untilS, String version, String build) {}
 
     /** It travels as a slice without bytes. */
     public static AdjustmentSlice mark(long fromS, long untilS, String version, String build) {
@@ -17,8 +19,15 @@ public record Restaters(SortedStore store) {
                 new AdjustmentSlice.Basis(MARK, fromS, untilS, EventRange.ALL, 0, Map.of(version, build)));
     }
 
+    /** @param spans oldest first */
+    public static Optional<Span> lastOf(Window window, List<Span> spans) {
+        return spans.stream()
+                .filter(each -> each.fromS <= window.startS() && window.endS() <= each.untilS)
+                .reduce((older, newer) -> newer);
+    }
+
     /** Oldest first. */
-    List<Span> all() {
+    public List<Span> all() {
         return list().all();
     }
 
@@ -37,7 +46,8 @@ public record Restaters(SortedStore store) {
                 number,
                 basis.from(),
                 basis.through(),
-                basis.builds().keySet().iterator().next()));
+                basis.builds().keySet().iterator().next(),
+                basis.builds().values().iterator().next()));
         return true;
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchyard.core.adjustment;
 
+import dev.switchyard.core.backfill.BackfillStep;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.BucketSet;
@@ -7,6 +8,7 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
@@ -31,14 +33,30 @@ public record StaleBackfills(SortedStore store) {
     /**
      * @param epoch that of the recompute
      * @param buckets those that have such backfills
-     * @param like a version with the new build's code, in case this one is retired meanwhile
+     * @param build the version's at the recompute; null if the window got another version's rows
+     * @param like a version with the code that the window was recomputed with
      */
     public record Stale(
             long epoch,
             Window window,
             BucketSet buckets,
             String version,
+            @Nullable String build,
             @Nullable String like) {
+        /**
+         * The version that is to compute them: one with the recompute's code if there still is one, and else the one that
+         * a new backfill would go to.
+         */
+        public String mender(Map<String, Build> deployed, Routing routing) {
+            Build own = deployed.get(version);
+            if (like != null
+                    && deployed.containsKey(like)
+                    && (own == null || !own.id().equals(build))) {
+                return like;
+            }
+            return own != null ? version : BackfillStep.baseOf(routing, deployed.keySet());
+        }
+
         /** Whether this cluster has its events. */
         public boolean canBeMended() {
             return epoch != INHERITED;
@@ -59,15 +77,26 @@ public record StaleBackfills(SortedStore store) {
     public void note(Epoch epoch, AdjustmentView view, Routing routing, Settings settings) {
         LedgerOrder order = epoch.order();
         LedgerOrder.Reach reach = order == null || order.kind() != LedgerOrder.Kind.REPLACE ? null : order.reach();
-        if (order == null || reach == null || reach.onlyGuard() != 0) {
+        if (order == null || reach == null) {
             return;
         }
         touchedBy(order, view, routing, settings).forEach((window, buckets) -> {
-            if (!Sealing.covers(order.sealedS(), window, routing, settings) && !wasCompared(window, order, routing)) {
-                list().removeIf(old -> old.window.equals(window) && old.version.equals(order.version()));
-                Stale found = new Stale(
-                        epoch.number(), window, BucketSet.of(buckets.stream()), order.version(), order.like());
-                list().add(found);
+            Predicate<Stale> same = old -> old.window.equals(window) && old.version.equals(order.version());
+            GuardTerms guard = routing.guardOf(window.startS());
+            boolean everyWindow = reach.onlyGuard() == 0;
+            // One that is listed already must now follow this recompute.
+            boolean stale = all().stream().anyMatch(same)
+                    ? everyWindow || (guard != null && order.follows(guard))
+                    : everyWindow && !wasCompared(window, order, guard);
+            if (stale && !Sealing.covers(order.sealedS(), window, routing, settings)) {
+                list().removeIf(same);
+                list().add(new Stale(
+                        epoch.number(),
+                        window,
+                        BucketSet.of(buckets.stream()),
+                        order.version(),
+                        everyWindow ? order.build() : null,
+                        order.like()));
             }
         });
     }
@@ -75,17 +104,17 @@ public record StaleBackfills(SortedStore store) {
     /** Another build may make rows of those events. */
     void noteDropped(AdjustmentBlock empty) {
         store.put(
-                AdjustmentKeys.dropped(empty.window(), empty.bucket(), empty.version()),
+                AdjustmentKeys.dropped(empty.window(), empty.bucket()),
                 empty.write(new Encoder()).bytes());
     }
 
-    /** The version's own buckets in which it has computed backfills, for each window that may be unsealed. */
+    /** The version's own buckets that have backfills, whoever computed them, for each window that may be unsealed. */
     private Map<Window, BitSet> touchedBy(LedgerOrder order, AdjustmentView view, Routing routing, Settings settings) {
         long sealedS = order.sealedS().values().stream().min(Long::compare).orElse(0L);
         Map<Window, BitSet> touched = new TreeMap<>();
         Predicate<AdjustmentBlock> note = block -> {
             String owner = routing.at(block.window().startS()).owner(block.bucket());
-            if (block.version().equals(owner) && owner.equals(order.version())) {
+            if (owner.equals(order.version())) {
                 touched.computeIfAbsent(block.window(), added -> new BitSet()).set(block.bucket());
             }
             return true;
@@ -95,8 +124,8 @@ public record StaleBackfills(SortedStore store) {
             BucketSet.ALL.stream().forEach(bucket -> view.visit(first, 0, order.atS() + 1, bucket, note));
             if (first.startS() <= order.atS()) {
                 store.scan(
-                        AdjustmentKeys.droppedFrom(first),
-                        AdjustmentKeys.droppedFrom(new Window(sizeS, order.atS() + 1)),
+                        AdjustmentKeys.dropped(first, 0),
+                        AdjustmentKeys.dropped(new Window(sizeS, order.atS() + 1), 0),
                         stored -> note.test(AdjustmentBlock.read(new Decoder(stored))));
             }
         }
@@ -104,8 +133,7 @@ public record StaleBackfills(SortedStore store) {
     }
 
     /** Under a guard that allows no difference, its backfills are the model's already. */
-    private static boolean wasCompared(Window window, LedgerOrder order, Routing routing) {
-        GuardTerms guard = routing.guardOf(window.startS());
+    private static boolean wasCompared(Window window, LedgerOrder order, @Nullable GuardTerms guard) {
         return guard != null
                 && order.follows(guard)
                 && !order.outdatesGuardAt(window.startS())
@@ -129,7 +157,7 @@ public record StaleBackfills(SortedStore store) {
     }
 
     void inherit(Stale old) {
-        list().add(new Stale(INHERITED, old.window, old.buckets, old.version, old.like));
+        list().add(new Stale(INHERITED, old.window, old.buckets, old.version, old.build, old.like));
     }
 
     private StoredList<Stale> list() {

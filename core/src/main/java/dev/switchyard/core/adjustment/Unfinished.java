@@ -36,6 +36,11 @@ public record Unfinished(List<Span> spans, List<StaleBackfills.Stale> stale) {
         stale.forEach(new StaleBackfills(store)::inherit);
     }
 
+    /** The stale backfills that this cluster will restate by itself. */
+    public List<StaleBackfills.Stale> toMend() {
+        return stale.stream().filter(StaleBackfills.Stale::canBeMended).toList();
+    }
+
     public boolean any() {
         return !spans.isEmpty() || !stale.isEmpty();
     }

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Turns some backfilled events into adjustments. Each window size has its own owner for an event, and so its own
  * adjustment. It names the runs that it needs, takes their rows, and then gives the result.
  */
-final class BackfillStep {
+public final class BackfillStep {
     /** A version computing an owner's events: as that owner, in its place, or to be compared with it. */
     record Part(String owner, String version) {}
 
@@ -130,7 +130,7 @@ final class BackfillStep {
     }
 
     /** The version that last held every bucket, unless the guard still watches it. */
-    private static String baseOf(Routing all, Set<String> deployed) {
+    public static String baseOf(Routing all, Set<String> deployed) {
         Epoch whole = all.epochs().stream()
                 .filter(epoch -> epoch.owners().size() == 1)
                 .reduce((older, newer) -> newer)
@@ -188,10 +188,9 @@ final class BackfillStep {
         return result;
     }
 
-    /** A recompute must also find the backfills of which the biller made nothing. */
+    /** A recompute must also find the backfills that made no row. */
     private List<AdjustmentBlock> dropped(Owned owned, String biller, List<AdjustmentBlock> made) {
-        BucketSet billed = BucketSet.of(
-                made.stream().filter(block -> block.version().equals(biller)).mapToInt(AdjustmentBlock::bucket));
+        BucketSet billed = BucketSet.of(made.stream().mapToInt(AdjustmentBlock::bucket));
         BucketSet own = routing.at(owned.window.startS()).buckets(Lane.owner(owned.owner));
         return Objects.requireNonNull(touched.get(owned.window)).stream()
                 .filter(bucket -> own.contains(bucket) && !billed.contains(bucket))

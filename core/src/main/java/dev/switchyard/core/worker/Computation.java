@@ -110,6 +110,13 @@ public final class Computation implements LogReader.Listener {
 
     @Override
     public void events(BlockReader all, boolean wereParked) {
+        Task.Scope audit = task.audit();
+        if (audit == null || !audit.onlyBackfilled()) {
+            process(all, wereParked);
+        }
+    }
+
+    private void process(BlockReader all, boolean wereParked) {
         BlockReader events = task.events().of(all);
         if (events.count() == 0) {
             return;
@@ -149,7 +156,7 @@ public final class Computation implements LogReader.Listener {
     public void backfilled(long serial, BlockReader event) {
         Task.Scope audit = task.audit();
         if (audit != null && serial <= audit.backfilled().newest()) {
-            events(audit.backfilled().recordedOf(serial).of(event), true);
+            process(audit.backfilled().recordedOf(serial).of(event), true);
         }
     }
 

@@ -29,10 +29,11 @@ public record Task(
     /**
      * @param window any span of whole smallest windows
      * @param backfilled the backfilled events up to it count too
+     * @param onlyBackfilled whether no others do
      */
-    public record Scope(Window window, BucketSet buckets, BackfillCursor backfilled) {
+    public record Scope(Window window, BucketSet buckets, BackfillCursor backfilled, boolean onlyBackfilled) {
         public Scope(Window window, BucketSet buckets) {
-            this(window, buckets, BackfillCursor.START);
+            this(window, buckets, BackfillCursor.START, false);
         }
 
         boolean holds(Window smallest) {

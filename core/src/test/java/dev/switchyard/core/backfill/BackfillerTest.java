@@ -118,7 +118,7 @@ class BackfillerTest implements Backfiller.Host {
         append(new PartitionEntry.Batch(
                 0, 2, 0, 0, timeline.withTick(NOW_S + 1).after(NOW_S, 1), List.of(), EventBlock.EMPTY, Backfill.NONE));
 
-        Task task = new Task(Lane.owner("v1"), 0, 0, 0, new Task.Scope(WINDOW, BucketSet.ALL, cursor));
+        Task task = new Task(Lane.owner("v1"), 0, 0, 0, new Task.Scope(WINDOW, BucketSet.ALL, cursor, false));
         List<Bytes> rows = chunks("v1", task, Checkpoint.START, log).stream()
                 .flatMap(chunk -> chunk.blocks().stream().map(Commit.Block::rows))
                 .toList();

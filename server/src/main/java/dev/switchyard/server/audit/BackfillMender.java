@@ -9,10 +9,13 @@ import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
+import dev.switchyard.server.runtime.LastingFailures;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.transport.Futures;
 import dev.switchyard.transport.GroupCaller;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -27,7 +30,9 @@ public final class BackfillMender implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BackfillMender.class);
     private static final long LOOK_EVERY_MS = 500;
     private static final long REST_MS = 10_000;
+    private static final String TASK = "restate the backfills of a recomputed window, which invoices wait for";
 
+    private final LastingFailures failures = new LastingFailures(Loop::nowMs);
     private final Restatement.Services node;
     private final BooleanSupplier isOnDuty;
     private final ScheduledExecutorService thread =
@@ -50,13 +55,33 @@ public final class BackfillMender implements AutoCloseable {
 
     private void look() {
         try {
-            if (Loop.nowMs() >= restUntilMs && isOnDuty.getAsBoolean() && hasNewRecompute()) {
-                RemoteAdjustments.Cut cut = node.ledger().adjustments().cut().join();
-                mendedEpoch = cut.mendedEpoch();
-                cut.due().stream().filter(StaleBackfills.Stale::canBeMended).forEach(this::mend);
+            if (!isOnDuty.getAsBoolean()) {
+                failures.ended(TASK);
+            } else if (Loop.nowMs() >= restUntilMs && hasNewRecompute()) {
+                mendDue(node.ledger().adjustments().cut().join());
             }
         } catch (RuntimeException e) {
             LOG.debug("The ledger did not say which backfills are stale", e);
+        }
+    }
+
+    private void mendDue(RemoteAdjustments.Cut cut) {
+        List<StaleBackfills.Stale> waiting = cut.unfinished().toMend();
+        mendedEpoch = waiting.isEmpty() ? cut.epoch() : 0;
+        List<String> causes = new ArrayList<>();
+        for (StaleBackfills.Stale stale :
+                waiting.stream().filter(cut.due()::contains).toList()) {
+            try {
+                mend(stale);
+            } catch (RuntimeException e) {
+                causes.add(stale.window() + ": " + Futures.cause(e).getMessage());
+            }
+        }
+        if (causes.isEmpty()) {
+            failures.ended(TASK);
+        } else {
+            restUntilMs = Loop.nowMs() + REST_MS;
+            failures.failed(TASK, causes.get(0));
         }
     }
 
@@ -69,20 +94,12 @@ public final class BackfillMender implements AutoCloseable {
 
     private void mend(StaleBackfills.Stale stale) {
         Map<String, Build> builds = node.link().builds();
-        String version = builds.containsKey(stale.version()) || stale.like() == null ? stale.version() : stale.like();
+        String version = stale.mender(builds, node.link().timeline().routing());
         Build build = builds.get(version);
-        try {
-            if (build == null) {
-                throw new Problem(409, version + " is retired");
-            }
-            Restatement.mend(node, stale, version, build);
-        } catch (RuntimeException e) {
-            restUntilMs = Loop.nowMs() + REST_MS;
-            LOG.warn(
-                    "Could not restate the backfills of {}: {}",
-                    stale.window(),
-                    Futures.cause(e).getMessage());
+        if (build == null) {
+            throw new Problem(409, version + " is retired");
         }
+        Restatement.mend(node, stale, version, build);
     }
 
     @Override

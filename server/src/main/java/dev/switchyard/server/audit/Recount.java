@@ -45,8 +45,11 @@ final class Recount {
     private final List<Long> sizesS;
     private final String version;
     private final Build build;
+    private final boolean onlyBackfills;
 
-    Recount(Restatement.Services node, List<Long> sizesS, String version, Build build) {
+    /** @param onlyBackfills whether the windows' own rows, and adjustments from a backup, are taken as they are */
+    Recount(Restatement.Services node, List<Long> sizesS, String version, Build build, boolean onlyBackfills) {
+        this.onlyBackfills = onlyBackfills;
         this.sizesS = sizesS;
         this.node = node;
         this.version = version;
@@ -62,7 +65,7 @@ final class Recount {
     }
 
     /** An earlier cluster whose clocks had jumped can have backfilled this one's windows, and restating would cancel that. */
-    void requireNoneInherited(Window span, BucketSet buckets, long inheritedPosition) {
+    void requireNoneInherited(Window span, long inheritedPosition) {
         for (long sizeS : inheritedPosition == 0 ? List.<Long>of() : sizesS) {
             List<Window> windows = within(span, sizeS).toList();
             if (!windows.isEmpty()) {
@@ -71,7 +74,7 @@ final class Recount {
                         windows.get(0).startS(),
                         windows.get(windows.size() - 1).endS());
                 List<AdjustmentBlock> inherited = adjustments
-                        .firstPage(AdjustmentSpan.of(all, new Selection(null, buckets), inheritedPosition))
+                        .firstPage(AdjustmentSpan.of(all, Selection.ALL, inheritedPosition))
                         .join()
                         .blocks();
                 if (!inherited.isEmpty()) {
@@ -114,12 +117,12 @@ final class Recount {
         return found;
     }
 
-    private static void requireSealed(WindowRows read) {
+    private void requireSealed(WindowRows read) {
         WindowHeader header = read.header();
         if (header == null || !header.sealed()) {
             throw new Problem(409, read.window() + (read.expired() ? " has expired" : " is not sealed yet"));
         }
-        if (read.origin() != Origin.OWN) {
+        if (read.origin() != Origin.OWN && !onlyBackfills) {
             throw new Problem(
                     409, read.window() + " is from before this cluster was restored, so its events are not all here");
         }
@@ -151,6 +154,12 @@ final class Recount {
                 sealed.getOrDefault(i, List.of()).forEach(adjusted::addAll);
                 earlier.getOrDefault(window, List.of()).forEach(block -> adjusted.addAll(block.rows()));
                 RowTable wanted = again.of(window);
+                if (onlyBackfills) {
+                    sealed.getOrDefault(i, List.of()).forEach(wanted::addAll);
+                    earlier.getOrDefault(window, List.of()).stream()
+                            .filter(block -> block.position() <= cut.inheritedPosition())
+                            .forEach(block -> wanted.addAll(block.rows()));
+                }
                 Bytes changed = RowDifference.between(adjusted, wanted);
                 changed = piece.rows.cutsMeters() ? withoutMembers(changed, cutMeters) : changed;
                 for (AdjustmentBlock block : AdjustmentBlock.restated(window, version, changed, wanted)) {
@@ -181,7 +190,7 @@ final class Recount {
                         partition,
                         version,
                         build,
-                        new Task.Scope(piece.span, piece.buckets, cut.cursors().get(partition)),
+                        new Task.Scope(piece.span, piece.buckets, cut.cursors().get(partition), onlyBackfills),
                         settings.sealsAtS(piece.span),
                         settings.smallestS(),
                         piece.rows,

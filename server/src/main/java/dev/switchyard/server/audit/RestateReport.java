@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What restating recorded or, in a dry run, would record.
  *
  * @param windows by size, how many were computed again
+ * @param leftOut the windows that lie only partly in the span
  * @param differences the first few
  */
 public record RestateReport(
@@ -18,6 +19,7 @@ public record RestateReport(
         String build,
         boolean dryRun,
         Map<String, Long> windows,
+        List<String> leftOut,
         long adjustments,
         List<Difference> differences) {
     /** @param value for an aggregate other than a sum, the row's new result */

@@ -72,11 +72,13 @@ public final class RestateRoute implements AutoCloseable {
         if (build == null) {
             throw new Problem(409, version + " is retired or was never deployed");
         }
-        Restatement restatement = new Restatement(node, fromS, untilS, version, build, request.flag("dry_run"));
+        Window span = new Window(untilS - fromS, fromS);
+        boolean dryRun = request.flag("dry_run");
         if (!turn.tryAcquire()) {
             throw new Problem(409, "this node is restating already; try again when that is done");
         }
-        return CompletableFuture.supplyAsync(() -> Response.json(restatement.run()), thread)
+        return CompletableFuture.supplyAsync(
+                        () -> Response.json(Restatement.run(node, span, version, build, dryRun)), thread)
                 .whenComplete((response, failure) -> turn.release());
     }
 

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,10 +88,6 @@ final class Restatement {
     private long count;
     private boolean hasOffered;
 
-    Restatement(Services node, long fromS, long untilS, String version, Build build, boolean dryRun) {
-        this(node, new Window(untilS - fromS, fromS), node.settings.windowsS(), version, build, dryRun, true);
-    }
-
     private Restatement(
             Services node,
             Window whole,
@@ -107,14 +104,14 @@ final class Restatement {
         this.dryRun = dryRun;
         settings = node.settings;
         adjustments = node.ledger.adjustments();
-        recount = new Recount(node, sizesS, version, build);
+        recount = new Recount(node, sizesS, version, build, !marksSpan);
     }
 
-    /** Restates that one window, and only those buckets. */
+    /** Computes only the backfills again, of that one window and those buckets. */
     static void mend(Services node, StaleBackfills.Stale stale, String version, Build build) {
         Window window = stale.window();
         Restatement one = new Restatement(node, window, List.of(window.sizeS()), version, build, false, false);
-        one.check(stale.buckets());
+        one.check();
         one.asARun(() -> {
             // An operator may have restated it since it was listed.
             if (one.cut().due().contains(stale)) {
@@ -127,9 +124,22 @@ final class Restatement {
         });
     }
 
-    RestateReport run() {
+    static RestateReport run(Services node, Window asked, String version, Build build, boolean dryRun) {
+        Function<Window, Restatement> of =
+                span -> new Restatement(node, span, node.settings.windowsS(), version, build, dryRun, true);
+        List<Restaters.Span> earlier = node.ledger.adjustments().cut().join().restaters();
+        return of.apply(RestateBounds.widened(
+                        asked,
+                        build.id(),
+                        earlier,
+                        node.settings,
+                        span -> of.apply(span).isPossible()))
+                .run();
+    }
+
+    private RestateReport run() {
         try {
-            check(BucketSet.ALL);
+            check();
             if (dryRun) {
                 restateAll();
             } else {
@@ -150,7 +160,16 @@ final class Restatement {
         settings.windowsS()
                 .forEach(sizeS -> windows.put(
                         Durations.format(sizeS), Recount.within(whole, sizeS).count()));
-        return new RestateReport(version, build.id(), dryRun, windows, count, listed);
+        return new RestateReport(
+                version,
+                build.id(),
+                dryRun,
+                windows,
+                RestateBounds.cutBy(whole, settings).stream()
+                        .map(Window::toString)
+                        .toList(),
+                count,
+                listed);
     }
 
     private void asARun(Runnable work) {
@@ -225,14 +244,25 @@ final class Restatement {
         return failure instanceof Problem problem ? problem : new Problem(503, String.valueOf(failure.getMessage()));
     }
 
-    private void check(BucketSet buckets) {
+    private void check() {
         RemoteAdjustments.Cut cut = cut();
         IntStream.range(0, cut.cursors().size())
                 .mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
                 .toList()
                 .forEach(CompletableFuture::join);
         recount.requireSealed(whole);
-        recount.requireNoneInherited(whole, buckets, cut.inheritedPosition());
+        if (marksSpan) {
+            recount.requireNoneInherited(whole, cut.inheritedPosition());
+        }
+    }
+
+    private boolean isPossible() {
+        try {
+            check();
+            return true;
+        } catch (CompletionException | Problem e) {
+            return false;
+        }
     }
 
     /** Returns the sets of buckets that turned out to fit, which the next span begins with. */

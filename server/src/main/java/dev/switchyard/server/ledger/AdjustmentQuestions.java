@@ -6,6 +6,7 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.RestatedSpans;
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupFormat;
@@ -64,9 +65,10 @@ final class AdjustmentQuestions {
                         .toList(),
                 reads.leastBuilds(),
                 due,
-                stale.stream().anyMatch(StaleBackfills.Stale::canBeMended) ? 0 : reads.epoch(),
+                reads.epoch(),
                 Unfinished.in(view.store()),
                 new RestateRuns(view.store()).all(),
+                new Restaters(view.store()).all(),
                 reads.inheritedPosition());
     }
 

@@ -22,6 +22,7 @@ public final class CommitSender implements AutoCloseable {
 
     private final RemoteLedger ledger;
     private final LastingFailures failures;
+    private final LogForMending forMending;
     private final Loop loop = new Loop("commits");
     private final Map<GroupId, CommitLine> lines = new HashMap<>();
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -29,6 +30,7 @@ public final class CommitSender implements AutoCloseable {
     public CommitSender(RemoteLedger ledger, LastingFailures failures) {
         this.ledger = ledger;
         this.failures = failures;
+        forMending = new LogForMending(() -> ledger.adjustments().cut(), Loop::nowMs);
         loop.every(CommitLine.LOOK_EVERY_MS, () -> lines.values().forEach(CommitLine::refreshIfOld));
     }
 
@@ -54,6 +56,11 @@ public final class CommitSender implements AutoCloseable {
     /** Where a partition's backfills go instead. */
     public RemoteAdjustments adjustments() {
         return ledger.adjustments();
+    }
+
+    /** What the logs must keep beside what their cursors say. */
+    public LogForMending forMending() {
+        return forMending;
     }
 
     /** While it has none, workers must not be fed. */

@@ -7,6 +7,7 @@ import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.worker.Build;
@@ -30,7 +31,7 @@ public final class RemoteAdjustments {
      * @param cursors by partition, which backfills are among them
      * @param leastBuilds by patched version, the oldest build whose adjustments are taken
      * @param due the sealed windows whose backfills are stale
-     * @param mendedEpoch no recompute up to this epoch has left a stale backfill, even in an unsealed window
+     * @param epoch the ledger's newest
      * @param inheritedPosition the adjustments up to it came from a backup
      */
     public record Cut(
@@ -39,9 +40,10 @@ public final class RemoteAdjustments {
             List<RestatedSpan> restated,
             Map<String, String> leastBuilds,
             List<StaleBackfills.Stale> due,
-            long mendedEpoch,
+            long epoch,
             Unfinished unfinished,
             List<RestateRuns.Run> runs,
+            List<Restaters.Span> restaters,
             long inheritedPosition) {
         /** A node's own copy of the builds may be old. */
         public Cut requireCurrent(Map<String, String> builds) {

@@ -7,6 +7,7 @@ import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Deferred;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.server.runtime.Loop;
@@ -133,8 +134,12 @@ final class Leadership implements CommitLine.Subscriber {
     private void follow(Cursors cursors, List<Commit> offered) {
         feeders.answered(cursors, offered);
         leader.ownersCommitted(cursors.ownersS());
-        leader.allowTrimBefore(Math.min(
-                cursors.settledS(), cursors.timeS() - node.link().retention().logS()));
+        // A node that has not heard of a recompute keeps what control took to be there when it accepted it.
+        Timeline known = node.timeline().get();
+        long expiredS = Math.min(cursors.timeS(), known.timeS())
+                - node.link().retention().logS();
+        long neededS = Math.min(cursors.settledS(), node.sender().forMending().neededAfterS(known, node.settings()));
+        leader.allowTrimBefore(Math.min(neededS, expiredS));
         heldS = cursors.settledS() == 0 ? 0 : cursors.timeS() - cursors.settledS();
     }
 

@@ -335,7 +335,8 @@ class RestoreTest {
     @Test
     void correctionsThatWereUnfinishedInTheBackupStaySoUntilTheyAreAbandoned() throws IOException {
         Ledger old = withSealedHour();
-        StaleBackfills.Stale stale = new StaleBackfills.Stale(3, MINUTE, BucketSet.of(IntStream.of(7)), "v1", null);
+        StaleBackfills.Stale stale =
+                new StaleBackfills.Stale(3, MINUTE, BucketSet.of(IntStream.of(7)), "v1", "v1-b1", null);
         new Unfinished(List.of(new Unfinished.Span(HOUR.startS(), HOUR.endS(), 0)), List.of(stale))
                 .restoreTo(old.store.adjustments());
         Ledger fresh = new Ledger(SETTINGS, true, "v1", HOUR_S + 7200);
