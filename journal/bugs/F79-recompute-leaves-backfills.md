@@ -15,7 +15,7 @@ of which it made no row. The ledger keeps those apart, without positions.
 **Other ways.** Correcting the backfills at once: a restated maximum replaces its row, so it cannot be worked out before the window's own rows are complete. Taking every bucket of a window for stale
 once any backfill has come: that needs no record, but one backfill would make all tenants wait for a replay of the whole window.
 
-**Cost.** Before the window seals, its adjusted totals still show the old backfills. Restating uses the version's build of that moment, so a later patch then applies to those buckets of the whole window.
-If the log no longer holds the window's events, an operator must abandon the span. An empty block takes about 50 bytes, for ever, once for each window and bucket. Release 0.3 left no such record of what it dropped.
+**Cost.** Before the window seals, its adjusted totals still show the old backfills. The first design [brought bugs of its own](N-recompute-restated-too-much.md).
+ An empty block takes about 50 bytes, for ever, once for each window and bucket. Release 0.3 left no such record of what it dropped.
 
 **Tests.** `FenceTest` for the ledger's list, and `RecomputedBackfillsTest` for the restating on a running cluster.

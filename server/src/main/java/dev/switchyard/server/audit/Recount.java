@@ -18,7 +18,6 @@ import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RowSink;
@@ -61,29 +60,6 @@ final class Recount {
     void requireSealed(Window span) {
         for (long sizeS : sizesS) {
             sealedRows(within(span, sizeS).toList(), Selection.NONE, RowShare.ALL);
-        }
-    }
-
-    /** An earlier cluster whose clocks had jumped can have backfilled this one's windows, and restating would cancel that. */
-    void requireNoneInherited(Window span, long inheritedPosition) {
-        for (long sizeS : inheritedPosition == 0 ? List.<Long>of() : sizesS) {
-            List<Window> windows = within(span, sizeS).toList();
-            if (!windows.isEmpty()) {
-                WindowRun all = new WindowRun(
-                        sizeS,
-                        windows.get(0).startS(),
-                        windows.get(windows.size() - 1).endS());
-                List<AdjustmentBlock> inherited = adjustments
-                        .firstPage(AdjustmentSpan.of(all, Selection.ALL, inheritedPosition))
-                        .join()
-                        .blocks();
-                if (!inherited.isEmpty()) {
-                    throw new Problem(
-                            409,
-                            inherited.get(0).window()
-                                    + " has adjustments from before this cluster was restored, so its events are not all here");
-                }
-            }
         }
     }
 

@@ -1,13 +1,19 @@
 package dev.switchyard.server.audit;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.Restaters;
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import dev.switchyard.server.http.Problem;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** A period's total is taken from its largest windows, so it lacks a restatement that covers only part of one. */
+/** Which windows a restatement takes. A period's total comes from its largest, so it lacks one that covers only part of those. */
 final class RestateBounds {
     private RestateBounds() {}
 
@@ -19,6 +25,28 @@ final class RestateBounds {
                 .filter(window -> window.startS() < span.startS() || window.endS() > span.endS())
                 .distinct()
                 .toList();
+    }
+
+    /** An earlier cluster whose clocks had jumped can have backfilled this one's windows, and restating would cancel that. */
+    static void requireNoneInherited(
+            Window span,
+            Settings settings,
+            long inheritedPosition,
+            Function<AdjustmentSpan, AdjustmentSpan.Page> ledger) {
+        for (long sizeS : settings.windowsS()) {
+            WindowRun within = new WindowRun(
+                    sizeS,
+                    Window.containing(sizeS, span.startS() - 1).endS(),
+                    Window.containing(sizeS, span.endS()).startS());
+            List<AdjustmentBlock> inherited = ledger.apply(AdjustmentSpan.of(within, Selection.ALL, inheritedPosition))
+                    .blocks();
+            if (!inherited.isEmpty()) {
+                throw new Problem(
+                        409,
+                        inherited.get(0).window()
+                                + " has adjustments from before this cluster was restored, so its events are not all here");
+            }
+        }
     }
 
     /** The span, with each window that it cuts and whose rest that build has restated, as far as that is possible. */

@@ -252,7 +252,11 @@ final class Restatement {
                 .forEach(CompletableFuture::join);
         recount.requireSealed(whole);
         if (marksSpan) {
-            recount.requireNoneInherited(whole, cut.inheritedPosition());
+            RestateBounds.requireNoneInherited(
+                    whole,
+                    settings,
+                    cut.inheritedPosition(),
+                    span -> adjustments.firstPage(span).join());
         }
     }
 
