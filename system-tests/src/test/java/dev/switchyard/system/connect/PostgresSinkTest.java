@@ -19,7 +19,6 @@ import dev.switchyard.system.Cli;
 import dev.switchyard.system.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
-import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -388,7 +387,7 @@ class PostgresSinkTest {
         Instant to = from.plusSeconds(600);
         backfill("halved", from, 1);
         backfill("halved", to.minusSeconds(1), 10);
-        CLUSTER.done("deploy", "picky", "--jar", CLUSTER.jar(DoublesButFailsOnTen.class));
+        CLUSTER.done("deploy", "picky", "--jar", CLUSTER.jar(DoublesButFailsOnTheLastSecond.class));
         Object[] restate = {"restate", "--from", from, "--to", to, "--with", "picky", "--abandon"};
 
         CLUSTER.run(Arrays.copyOf(restate, restate.length - 1)).exits(3);
@@ -400,10 +399,10 @@ class PostgresSinkTest {
         assertThat(inView("halved")).containsExactly("2 12", "4 12");
     }
 
-    public static final class DoublesButFailsOnTen implements Job {
+    public static final class DoublesButFailsOnTheLastSecond implements Job {
         @Override
         public void process(Event event, Meters meters) {
-            if (BigDecimal.TEN.equals(event.value())) {
+            if (event.time().getEpochSecond() % 600 == 599) {
                 throw new IllegalStateException("no such plan");
             }
             meters.addAsSent();
