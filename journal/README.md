@@ -88,6 +88,7 @@ written before any code.
 | | [Simulator](simulator.md) | Which mistakes does it catch, and what did it find? |
 | | [Bugs found by faults](bugs-found-by-faults.md) | What broke on real processes? |
 | | [A check of the promises](check-of-promises.md) | Do they hold while separate machines fail, and what do faults cost? |
+| | [What `chaos` could not see](blind-spots-of-chaos.md) | Which gaps let bugs by, and how were they closed? |
 | | [Ordinary mistakes](ordinary-mistakes.md) | What did new bad inputs break? |
 | | [Safeguards](safeguards.md) | Does each test fail without its safeguard? |
 | | [Flink as a peer](flink-peer.md) | How was the peer tuned? |

@@ -7,6 +7,7 @@ import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.Entry.AdjustmentsRead;
 import dev.switchyard.chaos.history.Entry.Attempt;
 import dev.switchyard.chaos.history.Entry.Event;
+import dev.switchyard.chaos.history.Gauge;
 import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Verdict;
@@ -16,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Checks the adjustments against the backfilled events, each of which has a meter of its own. */
+/** Checks the adjustments against the backfilled events, each of which has a meter of its own. {@link MeterCheck} has the rows of gauges. */
 final class AdjustmentCheck {
     private final Run run;
     private final Findings findings;
@@ -30,6 +31,7 @@ final class AdjustmentCheck {
     long check() {
         Map<String, List<Adjustment>> byMeter = listed().values().stream()
                 .filter(each -> run.start.tenants().contains(each.tenant()))
+                .filter(each -> !each.meter().startsWith(Gauge.METER_PREFIX))
                 .collect(groupingBy(Adjustment::meter));
         long billed = byMeter.size();
         run.all(Entry.Backfill.class).stream()
@@ -71,6 +73,9 @@ final class AdjustmentCheck {
                 "a backfill cannot get these verdicts: %s",
                 attempts);
         findings.require(unknown < attempts.size(), Promise.RECOVERY, "%s never got a verdict", event);
+        if (event.identity().meter().equals(Gauge.TYPE)) {
+            return;
+        }
         boolean right = adjustments.isEmpty()
                 ? adjusted + duplicate == 0
                 : adjusted + duplicate + unknown > 0 && billOnce(adjustments, event);

@@ -28,6 +28,7 @@ public final class Checker {
         new CommandCheck(run, owners, findings).check();
         new FeedCheck(run, findings).check();
         long backfilled = new AdjustmentCheck(run, findings).check();
+        new RefusalCheck(run, findings).check();
         checkLogTime(run, findings);
         checkRecovery(run, owners.keySet(), findings);
         Report.Checked checked = new Report.Checked(

@@ -14,9 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the rows of {@link Gauge#DEFINITIONS} in each final read, and their totals over each span of windows. */
+/** Checks the rows of {@link Gauge#DEFINITIONS} in each final read, and their totals over each span of windows, with and without backfills. */
 final class MeterCheck {
     private record Place(Window window, String tenant) {}
 
@@ -47,26 +48,40 @@ final class MeterCheck {
                         .filter(row -> row.tenant().equals(tenant))
                         .map(MeterCheck::asTotal)
                         .toList();
-                compare(tenant, List.of(read), rows);
+                compare(tenant, List.of(read), Stream.empty(), rows);
             }
         }
+        BackfilledGauges backfilled = new BackfilledGauges(run);
         for (Entry.UsageRead usage : run.all(Entry.UsageRead.class)) {
             if (usage.reply().totals() != null) {
-                compare(usage.tenant(), Run.partsOf(usage), usage.reply().totals());
+                compare(
+                        usage.tenant(),
+                        Run.partsOf(usage),
+                        Stream.empty(),
+                        usage.reply().totals());
+            }
+            if (usage.reply().sealed() && usage.reply().adjustedTotals() != null) {
+                compare(
+                        usage.tenant(),
+                        Run.partsOf(usage),
+                        backfilled.in(usage),
+                        usage.reply().adjustedTotals());
             }
         }
         return checkedRows;
     }
 
-    private void compare(String tenant, List<Read> windows, List<MeterTotal> totals) {
+    private void compare(
+            String tenant, List<Read> windows, Stream<BackfilledGauges.Billed> backfills, List<MeterTotal> totals) {
         Map<Key, Additions> expected = new HashMap<>();
+        backfills.forEach(each -> add(expected, each.event(), each.scale(), each.certain()));
         boolean mayBeUnrepaired = false;
         for (Read read : windows) {
             List<Fate> fates = gauges.getOrDefault(new Place(read.window(), tenant), List.of());
             String owner = ownerOf(read, tenant).orElse("");
             fates.stream()
                     .filter(fate -> fate.mayCount(read.asOfS()))
-                    .forEach(fate -> add(expected, fate, run.scaleOf(owner), fate.mustCount(read.asOfS())));
+                    .forEach(fate -> add(expected, fate.event(), run.scaleOf(owner), fate.mustCount(read.asOfS())));
             mayBeUnrepaired |= !read.sealed() && run.mayBeWrong(owner, fates);
         }
         for (MeterTotal total : totals) {
@@ -102,8 +117,8 @@ final class MeterCheck {
         }
     }
 
-    private static void add(Map<Key, Additions> rows, Fate fate, BigDecimal scale, boolean certain) {
-        Gauge gauge = Gauge.of(fate.event());
+    private static void add(Map<Key, Additions> rows, Entry.Event event, BigDecimal scale, boolean certain) {
+        Gauge gauge = Gauge.of(event);
         BigDecimal amount = gauge.level() == null ? null : gauge.level().multiply(scale);
         Map<String, String> byRegion = gauge.region() == null ? Map.of() : Map.of("region", gauge.region());
         for (Key key : List.of(
@@ -114,7 +129,7 @@ final class MeterCheck {
                 new Key("distinct", byRegion))) {
             Object operand = key.aggregate.equals("distinct") ? gauge.user() : amount;
             rows.computeIfAbsent(key, unused -> new Additions(key.aggregate))
-                    .add(new Addition(fate.event().time(), operand), certain);
+                    .add(new Addition(event.time(), operand), certain);
         }
     }
 

@@ -18,6 +18,8 @@ public enum Promise {
     SEALED,
     /** A backfilled event has exactly one adjustment for each window size, which never changes. */
     ADJUSTMENTS,
+    /** The late list has each event that was too late, once. Neither list has one that was not refused so. */
+    REFUSALS,
     /** No window seals with the wrong rows of a candidate in a guarded ramp. */
     GUARD,
     /** Each bucket of an open window has one owner for good, whom its rows name. */
@@ -28,6 +30,6 @@ public enum Promise {
     FEED,
     /** Log time never goes back, and never runs ahead of real time. */
     LOG_TIME,
-    /** Once the faults are over, every event gets a verdict, every window seals and every replica catches up. */
+    /** Once the faults are over, every event gets a verdict, every window seals and every replica catches up. No task throws. */
     RECOVERY
 }

@@ -24,10 +24,12 @@ import java.util.stream.IntStream;
 
 /** Senders, readers on every node and an operator, all at work on one cluster and writing to one record. */
 public final class Clients implements AutoCloseable {
+    static final int GAUGE_TENANTS = 12;
+
     private static final int TENANTS = 48;
-    private static final int GAUGE_TENANTS = 12;
     private static final long PROBE_PERIOD_MS = 80;
     private static final long FEED_PERIOD_MS = 300;
+    private static final long METRICS_PERIOD_MS = 1000;
     private static final int WINDOWS_A_CALL = 500;
 
     /** What the operator does. */
@@ -124,7 +126,7 @@ public final class Clients implements AutoCloseable {
         long firstPendingS = oldestPendingS.get();
         repeat(Backfiller.PERIOD_MS, () -> {
             long finalS = oldestPendingS.get();
-            backfiller.sendBatch(!finishing && finalS > firstPendingS, finalS);
+            backfiller.sendBatch(!finishing && finalS > firstPendingS, operator.definedMeters(), finalS);
         });
         AtomicLong position = new AtomicLong();
         repeat(FEED_PERIOD_MS, () -> anyOf(readers).adjustments(position));
@@ -135,6 +137,7 @@ public final class Clients implements AutoCloseable {
         readers.add(reader);
         repeat(PROBE_PERIOD_MS, () -> reader.probe(random));
         repeat(PROBE_PERIOD_MS, () -> awaitFinal(reader));
+        repeat(METRICS_PERIOD_MS, reader::taskFailures);
     }
 
     /** Every node is asked, so that a window's lateness is the cluster's and not that of one frozen node. */
@@ -191,14 +194,15 @@ public final class Clients implements AutoCloseable {
         long sealsAtS = settings.sealsAtS(Window.containing(settings.largestS(), toS));
         long deadlineS = sealsAtS + slack.toSeconds();
         insist(deadlineS, reader -> senders.stream().allMatch(Sender::isSettled) && history.nowS() > sealsAtS);
+        insist(deadlineS, reader -> backfiller.isSettled() && reader.hasNoBacklog());
         for (long sizeS : settings.windowsS()) {
             sweep(Window.containing(sizeS, fromS), toS, deadlineS);
         }
         insist(deadlineS, reader -> reader.feed(feedPositions.get(0)));
-        insist(deadlineS, reader -> backfiller.isSettled() && reader.hasNoBacklog());
         AtomicLong adjustment = new AtomicLong();
         insist(deadlineS, reader -> reader.adjustments(adjustment));
         insist(deadlineS, Reader::status);
+        insist(deadlineS, Reader::refusals);
         readThroughEveryNode(Window.containing(settings.smallestS(), toS), deadlineS);
         closed = true;
         for (Future<?> task : tasks) {

@@ -25,7 +25,8 @@ import java.util.TreeSet;
 /**
  * A restless operator: deploys, steps, runs plans, rolls back, breaks a version's job and patches it, and retires. The
  * version {@code vN} multiplies values by N, so a total that the wrong version computed shows. Now and then it
- * ramps, with the guard, a {@code subtle} version that bills as the base does but for rare events or late ones.
+ * ramps, with the guard, a {@code subtle} version that bills as the base does but for rare events or late ones, or a
+ * {@code twin} that is right, and whose plan it lets reach its end.
  */
 final class Operator {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
@@ -36,6 +37,7 @@ final class Operator {
     private static final List<Double> STEPS = List.of(5.0, 25.0, 50.0, 100.0);
 
     private static final String SUBTLE = "subtle-";
+    private static final String TWIN = "twin-";
     private static final String METERS = "meters";
 
     private final List<ClusterApi> nodes;
@@ -46,6 +48,7 @@ final class Operator {
     private int node;
     private volatile boolean definedMeters;
     private int subtleTried;
+    private int twinsTried;
     private volatile long nextEpochS;
 
     Operator(List<ClusterApi> nodes, History history, SplittableRandom random, boolean breakJobs) {
@@ -76,13 +79,16 @@ final class Operator {
             if (!broken.isEmpty() && (random.nextInt(4) > 0 || !mendJobs())) {
                 return;
             }
-            if (tendSubtle(status)) {
+            if (tendSubtle(status) || awaitsTwin(status)) {
                 return;
             }
             List<Status.Version> live = status.versions().stream()
                     .filter(version -> !version.name().startsWith(SUBTLE))
                     .filter(version -> version.state() != Status.VersionState.RETIRED)
                     .toList();
+            if (live.size() <= MAX_VERSIONS && rampTwin(status)) {
+                return;
+            }
             if (live.size() < 2 || (live.size() < MAX_VERSIONS && random.nextInt(4) == 0)) {
                 deploy(status.versions().size() + 1);
             } else {
@@ -106,19 +112,16 @@ final class Operator {
         Optional<Status.Version> found = status.versions().stream()
                 .filter(version -> version.name().startsWith(SUBTLE) && version.state() != Status.VersionState.RETIRED)
                 .findAny();
-        Optional<Status.Version> base = status.versions().stream()
-                .filter(version -> version.percent() == 100)
-                .findAny();
-        boolean settled = ramp == null || !UNDER_WAY.contains(ramp.phase());
+        Optional<Status.Version> base = settledBase(status);
         if (found.isEmpty()) {
-            boolean wanted = settled && base.isPresent() && (subtleTried == 0 || random.nextInt(4) == 0);
+            boolean wanted = base.isPresent() && (subtleTried == 0 || random.nextInt(4) == 0);
             if (wanted) {
                 rampSubtle(SUBTLE + (status.versions().size() + 1) + "-" + ++subtleTried, scaleOf(base.orElseThrow()));
             }
             return wanted;
         }
         String name = found.orElseThrow().name();
-        if (ramp != null && !settled && ramp.candidate().equals(name)) {
+        if (ramp != null && UNDER_WAY.contains(ramp.phase()) && ramp.candidate().equals(name)) {
             if (random.nextInt(40) == 0) {
                 order(new Command.Rollback(random.nextBoolean()));
             }
@@ -126,6 +129,37 @@ final class Operator {
         }
         return found.orElseThrow().state() == Status.VersionState.STANDBY
                 && order(new Command.Retire(name)) == Result.DONE;
+    }
+
+    /** The version with all the traffic, unless a ramp is under way. */
+    private static Optional<Status.Version> settledBase(Status status) {
+        Status.Ramp ramp = status.ramp();
+        return status.versions().stream()
+                .filter(version -> version.percent() == 100 && (ramp == null || !UNDER_WAY.contains(ramp.phase())))
+                .findAny();
+    }
+
+    /** Now and then starts a guarded plan for a version that bills as the base does. Returns whether it took the turn. */
+    private boolean rampTwin(Status status) {
+        Optional<Status.Version> base = settledBase(status);
+        if (base.isEmpty() || (twinsTried > 0 && random.nextInt(4) > 0)) {
+            return false;
+        }
+        String version = TWIN + (status.versions().size() + 1) + "-" + ++twinsTried;
+        if (deploy(version, scaleOf(base.orElseThrow()), random.nextBoolean()) == Result.DONE) {
+            order(Command.RampStart.of(
+                    version, List.of(50.0, 100.0), status.settings().smallestS(), false));
+        }
+        return true;
+    }
+
+    private boolean awaitsTwin(Status status) {
+        Status.Ramp ramp = status.ramp();
+        return ramp != null
+                && ramp.candidate().startsWith(TWIN)
+                && (ramp.phase() == Status.Phase.SHADOW || ramp.phase() == Status.Phase.RAMPING)
+                && !ramp.paused()
+                && random.nextInt(40) > 0;
     }
 
     /** Its second step is never due, so that every window that it gets is guarded. */
@@ -139,11 +173,17 @@ final class Operator {
         }
     }
 
-    /** The guard may have given a subtle version the code of a base that was broken just then. */
+    /** The guard may have given a subtle version or a twin the code of a base that was broken just then. */
     private void noteBrokenCopies(Status status) {
         status.versions().stream()
                 .filter(version -> version.name().startsWith(SUBTLE)
-                        && version.build().settings().containsKey(FaultyJob.FAIL))
+                        ? version.build().settings().containsKey(FaultyJob.FAIL)
+                        : version.name().startsWith(TWIN)
+                                && version.state() != Status.VersionState.RETIRED
+                                && !version.build()
+                                        .settings()
+                                        .getOrDefault(FaultyJob.FAIL, "")
+                                        .isEmpty())
                 .forEach(version -> broken.add(version.name()));
     }
 
@@ -234,14 +274,16 @@ final class Operator {
     }
 
     private void deploy(int number) {
-        String version = "v" + number;
-        String scale = String.valueOf(number);
-        history.add(new Entry.Scale(version, new BigDecimal(scale)));
-        if (number % 3 == 0) {
-            order(new Command.Deploy(version, null, Map.of("scale", scale, METERS, Gauge.DEFINITIONS)));
-            return;
-        }
-        order(new Command.Deploy(version, uploadJar(), Map.of("scale", scale, FaultyJob.MARK, "yes")));
+        deploy("v" + number, BigDecimal.valueOf(number), number % 3 == 0);
+    }
+
+    private Result deploy(String version, BigDecimal scale, boolean stock) {
+        history.add(new Entry.Scale(version, scale));
+        String factor = scale.toPlainString();
+        return order(
+                stock
+                        ? new Command.Deploy(version, null, Map.of("scale", factor, METERS, Gauge.DEFINITIONS))
+                        : new Command.Deploy(version, uploadJar(), Map.of("scale", factor, FaultyJob.MARK, "yes")));
     }
 
     private String uploadJar() {

@@ -1,5 +1,8 @@
 package dev.switchyard.chaos.clients;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.client.api.Adjustments;
@@ -17,6 +20,7 @@ import dev.switchyard.protocol.Window;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -25,8 +29,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +42,15 @@ final class Reader {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int CHANGES_A_CALL = 100;
     private static final int ADJUSTMENTS_A_CALL = 1000;
+    private static final int REFUSALS_A_CALL = 1000;
+    private static final Pattern TASK_FAILURES = Pattern.compile("\nswitchyard_task_failures (\\S+)");
 
     private final int node;
     private final String address;
     private final ClusterApi api;
     private final Entry.Start run;
     private final History history;
+    private final AtomicBoolean sawTaskFail = new AtomicBoolean();
     private volatile boolean answering = true;
     private volatile Set<String> downAddresses = Set.of();
 
@@ -186,6 +196,52 @@ final class Reader {
             history.add(new Entry.AdjustmentsRead(history.since(beginUs), node, reply));
             position.set(reply.next());
             return reply.adjustments().isEmpty();
+        });
+    }
+
+    /** Whether it got both lists whole. */
+    boolean refusals() {
+        return ask(beginUs -> {
+            List<Entry.Identity> late = new ArrayList<>();
+            List<Entry.Identity> early = new ArrayList<>();
+            boolean whole = list("/v1/late-events", late) && list("/v1/refused-events", early);
+            if (whole) {
+                history.add(new Entry.RefusalsRead(history.since(beginUs), node, late, early));
+            }
+            return whole;
+        });
+    }
+
+    private boolean list(String path, List<Entry.Identity> into) {
+        for (String after = ""; ; ) {
+            JsonNode page = api.get(path + "?limit=" + REFUSALS_A_CALL + after, JsonNode.class);
+            if (page.path("missing_nodes").size() > 1) {
+                return false;
+            }
+            page.path("events")
+                    .valueStream()
+                    .map(event -> new Entry.Identity(
+                            event.path("tenant").asText(),
+                            event.path("meter").asText(),
+                            event.path("source").asText(),
+                            event.path("id").asText()))
+                    .filter(identity -> run.tenants().contains(identity.tenant()))
+                    .forEach(into::add);
+            if (!page.hasNonNull("next")) {
+                return true;
+            }
+            after = "&after=" + ClusterApi.escape(page.path("next").asText());
+        }
+    }
+
+    /** Records the first task that its node says has thrown. */
+    void taskFailures() {
+        ask(beginUs -> {
+            Matcher count = TASK_FAILURES.matcher(new String(api.getBytes("/metrics"), UTF_8));
+            if ((!count.find() || Double.parseDouble(count.group(1)) > 0) && !sawTaskFail.getAndSet(true)) {
+                history.add(new Entry.Surprise(history.since(beginUs), node, "task_failures is not 0; see its log"));
+            }
+            return true;
         });
     }
 

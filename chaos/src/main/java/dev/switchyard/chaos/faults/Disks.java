@@ -2,8 +2,10 @@ package dev.switchyard.chaos.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -62,6 +64,15 @@ record Disks(Machines machines, SplittableRandom random) {
     void setFull(String node, boolean full) throws IOException, InterruptedException {
         for (long pid : machines.pid(node).stream().toArray()) {
             run("prlimit", "--pid", String.valueOf(pid), "--fsize=" + (full ? "0" : "unlimited") + ":");
+        }
+    }
+
+    /** A JVM raises its soft limit to the hard one as it starts, and this process has the same. */
+    void setOutOfDescriptors(String node, boolean out) throws IOException, InterruptedException {
+        long usual =
+                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+        for (long pid : machines.pid(node).stream().toArray()) {
+            run("prlimit", "--pid", String.valueOf(pid), "--nofile=" + (out ? 3 : usual) + ":");
         }
     }
 

@@ -27,6 +27,8 @@ public enum Fault {
     FLIPPED_FILES,
     /** Every write that would extend a file fails. */
     FULL_DISK,
+    /** The node can open no further file or connection. */
+    NO_DESCRIPTORS,
     /** One node's clock is 90 s off, also while another is down. */
     CLOCK_SKEW,
     /** A sender makes 300,000 rows in one window. */

@@ -127,6 +127,12 @@ public final class Nemesis {
                     hold();
                     disks.setFull(node, false);
                 };
+            case NO_DESCRIPTORS ->
+                () -> {
+                    disks.setOutOfDescriptors(node, true);
+                    hold();
+                    disks.setOutOfDescriptors(node, false);
+                };
             case CLOCK_SKEW -> () -> skew(node, other);
             case HOSTILE_JOB -> () -> clients.runHostileJob(STALL);
             case HOSTILE_TENANT -> badUsers::flood;

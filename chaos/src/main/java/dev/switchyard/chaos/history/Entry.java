@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Entry.Send.class),
     @JsonSubTypes.Type(Entry.Backfill.class),
     @JsonSubTypes.Type(Entry.AdjustmentsRead.class),
+    @JsonSubTypes.Type(Entry.RefusalsRead.class),
     @JsonSubTypes.Type(Entry.Read.class),
     @JsonSubTypes.Type(Entry.UsageRead.class),
     @JsonSubTypes.Type(Entry.OwnersRead.class),
@@ -37,11 +38,13 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Entry.End.class)
 })
 public sealed interface Entry {
-    int FORMAT = 3;
+    int FORMAT = 4;
 
     int FIRST_FORMAT_WITH_FEED = 2;
 
     int FIRST_FORMAT_WITH_LONG_MEMORY = 3;
+
+    int FIRST_FORMAT_WITH_REFUSALS = 4;
 
     /**
      * When a call began and ended, in Unix microseconds on the recorder's one monotonic clock. So if one call's end is
@@ -100,6 +103,9 @@ public sealed interface Entry {
     record Backfill(Span span, List<Attempt> attempts) implements Entry {}
 
     record AdjustmentsRead(Span span, int node, Adjustments reply) implements Entry {}
+
+    /** The recorded tenants' events in both lists, each read to its end with at most one node missing. */
+    record RefusalsRead(Span span, int node, List<Identity> late, List<Identity> early) implements Entry {}
 
     /** @param tenant null for all tenants */
     record Read(

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +121,28 @@ class CheckerTest {
         record.add(new Entry.AdjustmentsRead(span, 1, new Adjustments(page, 0)));
 
         assertThat(Checker.check(record).broken()).isEqualTo(caught ? Map.of(Promise.ADJUSTMENTS, 1L) : Map.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"right, false", "lost, true", "twice, true", "never late, true", "never early, true"})
+    void theLateListMustHaveEachLateEventOnceAndNoOther(String lie, boolean caught) {
+        List<Entry.Identity> late = new ArrayList<>(real.stream()
+                .flatMap(entry -> entry instanceof Send send ? send.attempts().stream() : Stream.empty())
+                .filter(attempt -> attempt.verdict() == Verdict.TOO_LATE)
+                .map(attempt -> attempt.event().identity())
+                .distinct()
+                .toList());
+        List<Entry.Identity> early = new ArrayList<>();
+        switch (lie) {
+            case "lost" -> late.remove(0);
+            case "twice" -> late.add(late.get(0));
+            case "never late" -> late.add(new Entry.Identity("t", "m", "s", "1"));
+            case "never early" -> early.add(new Entry.Identity("t", "m", "s", "1"));
+            default -> {}
+        }
+        record.add(new Entry.RefusalsRead(new Span(Long.MAX_VALUE, Long.MAX_VALUE), 1, late, early));
+
+        assertThat(Checker.check(record).broken()).isEqualTo(caught ? Map.of(Promise.REFUSALS, 1L) : Map.of());
     }
 
     private static Adjustments.Adjustment adjustment(

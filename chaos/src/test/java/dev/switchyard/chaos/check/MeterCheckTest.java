@@ -6,11 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.chaos.history.Entry;
+import dev.switchyard.chaos.history.Gauge;
 import dev.switchyard.chaos.history.History;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Verdict;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -68,6 +71,27 @@ class MeterCheckTest {
     void aMissingRowIsCaught() {
         assertCaught(reply ->
                 firstWindow(reply).removeIf(row -> row.path("meter").asText().equals("gauge-latest")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"max", "min", "latest", "distinct"})
+    void aWrongAdjustedValueIsCaught(String aggregate) {
+        assertCaught(reply -> addOne(row(reply.path("adjusted_totals"), aggregate), "value"));
+    }
+
+    @Test
+    void aBackfilledGaugeThatIsNotInTheAdjustedTotalsIsCaught() {
+        Entry.Start start = (Entry.Start) real.get(0);
+        Entry.Event gauge = new Entry.Event(
+                new Entry.Identity(start.tenants().get(0), Gauge.TYPE, "backfill", "1"),
+                Instant.ofEpochMilli(start.atUs() / 1000),
+                BigDecimal.ONE);
+        List<Entry> record = new ArrayList<>(real);
+        record.add(new Entry.Backfill(
+                new Entry.Span(start.atUs(), start.atUs()),
+                List.of(new Entry.Attempt(gauge, Verdict.ADJUSTED, 0, false))));
+
+        assertThat(Checker.check(record).broken()).containsOnlyKeys(Promise.METERS);
     }
 
     private static void assertCaught(Consumer<JsonNode> lie) {
