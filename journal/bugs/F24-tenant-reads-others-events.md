@@ -10,4 +10,7 @@
 `subject` at any depth. Otherwise it learns only that something was refused. Filing such text under no tenant was the first idea, but it would have left
 the entries that are already stored exposed.
 
+A second tester, a model, then posted a batch with one event's `ce-` headers, and read the others' events in Base64. So text is also withheld if its data is a
+string, or if any string in it holds an event.
+
 **Test.** `RefusalsTest.aTenantSeesNothingOfATornLineButThatItWasRefused`.

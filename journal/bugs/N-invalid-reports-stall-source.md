@@ -10,7 +10,7 @@ report.
 **Fix.** `InvalidReports` gathers them in a bounded queue, and nothing waits for it but `close`, for 10 s. Likewise, after a
 commit has timed out, the source reads for as long before it tries again.
 
-**Cost.** Past 10,000 waiting reports, invalid events are missing from `switchyard refused`, with a warning. They still have their
+**Cost.** Behind a slow node, invalid events are [dropped](N-refused-list-loses-sent-events.md) from `switchyard refused`, with a warning. They still have their
 dead letters or lines.
 
 **Test.** `InvalidReportsTest`.

@@ -21,7 +21,8 @@ public final class Sender implements AutoCloseable {
 
     public Sender(Connection cluster, Duration giveUpAfter, boolean backfill) {
         ClusterApi api = cluster.api().withPatience(Duration.ZERO);
-        reports = new InvalidReports(events -> api.post("/v1/refused-events", events, Object.class));
+        reports = new InvalidReports(
+                (events, dropped) -> api.post("/v1/refused-events?dropped=" + dropped, events, Object.class));
         try {
             client = SwitchyardClient.builder()
                     .endpoints(cluster.endpoint())
@@ -37,8 +38,13 @@ public final class Sender implements AutoCloseable {
 
     /** Blocks while the client's memory is full. */
     public CompletableFuture<Shipment.Receipt> send(Shipment shipment) {
-        reports.add(shipment.undecodable());
-        return shipment.send(client);
+        try {
+            reports.add(shipment.undecodable());
+            return shipment.send(client);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw Failure.unknown("interrupted while sending");
+        }
     }
 
     /** Gives up on whatever has no receipt yet. */

@@ -2,7 +2,6 @@ package dev.switchyard.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.switchyard.cli.Failure;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.client.EventBatch;
 import dev.switchyard.client.SwitchyardClient;
@@ -47,13 +46,8 @@ public final class Shipment {
     }
 
     /** Blocks while the client's memory is full. */
-    CompletableFuture<Receipt> send(SwitchyardClient client) {
-        try {
-            return client.send(valid).thenApply(this::receipt);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw Failure.unknown("interrupted while sending");
-        }
+    CompletableFuture<Receipt> send(SwitchyardClient client) throws InterruptedException {
+        return client.send(valid).thenApply(this::receipt);
     }
 
     private int size() {

@@ -72,7 +72,7 @@ final class EventFile implements Closeable {
             failed = true;
             String problem =
                     "the input cannot be read from here on: " + Objects.toString(e.getMessage(), "it ends early");
-            return List.of(new EventSplitter.Piece(splitter.line(), Bytes.EMPTY, problem));
+            return splitter.cutOff(problem);
         }
     }
 

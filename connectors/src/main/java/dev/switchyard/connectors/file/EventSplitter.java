@@ -24,7 +24,7 @@ final class EventSplitter {
     private enum Place {
         BETWEEN,
         IN_OBJECT,
-        /** In something that is no object. It runs to the end of the line, or to the array's next comma. */
+        /** In something that is no object. It runs to the end of the line, the array's next comma, or an object after an end. */
         IN_STRAY
     }
 
@@ -40,9 +40,12 @@ final class EventSplitter {
     private long indent = NONE;
     /** Whether the line has had only what may stand before an event. */
     private boolean atLineStart = true;
+    /** The same, but the line may also have ended things, as in <code>}, {</code>. */
+    private boolean afterEnds = true;
 
     private long pieceLine;
     private long pieceColumn;
+    private long pieceIndent;
     /** Negative once the start of a piece that is too long has been dropped. */
     private long pieceStart;
 
@@ -57,9 +60,12 @@ final class EventSplitter {
     /** The first place in the object at which the next event may have begun instead. */
     private @Nullable Restart restart;
 
-    private record Restart(long offsetInPiece, long line, long column) {}
+    /** The last line on which more members would show that a stray brace has ended the last piece early, or NONE. */
+    private long doubtThroughLine = NONE;
 
-    /** Returns the pieces that end in these bytes, which it copies. */
+    private record Restart(long offsetInPiece, long line, long column, long indent) {}
+
+    /** Returns the pieces that end in these bytes, which it copies, but for one whose end is still in doubt. */
     List<Piece> feed(Bytes bytes) {
         int dropped = firstNeeded();
         byte[] joined = Arrays.copyOfRange(chunk, dropped, chunk.length + bytes.length());
@@ -69,7 +75,11 @@ final class EventSplitter {
         pieceStart -= dropped;
         lineStart -= dropped;
         scan();
-        return takePieces();
+        List<Piece> taken = takePieces();
+        if (isEndInDoubt()) {
+            pieces.add(taken.remove(taken.size() - 1));
+        }
+        return taken;
     }
 
     List<Piece> finish() {
@@ -83,8 +93,10 @@ final class EventSplitter {
         return takePieces();
     }
 
-    long line() {
-        return line;
+    /** In place of {@link #finish}, if the rest cannot be read. */
+    List<Piece> cutOff(String problem) {
+        pieces.add(new Piece(line, Bytes.EMPTY, problem));
+        return takePieces();
     }
 
     private int firstNeeded() {
@@ -127,6 +139,7 @@ final class EventSplitter {
             lineStart = at + 1L;
             indent = NONE;
             atLineStart = true;
+            afterEnds = true;
         } else if (quoted) {
             quoted = escaped || b != '"';
             escaped = !escaped && b == '\\';
@@ -144,6 +157,7 @@ final class EventSplitter {
             quoted = b == '"';
             valueExpected = b == ':' || b == '[' || (b == ',' && listsInPiece > 0);
             atLineStart &= b == ',' || b == '[';
+            afterEnds &= b == ',' || b == '[' || b == ']' || b == '}';
         }
         at++;
     }
@@ -158,6 +172,11 @@ final class EventSplitter {
     }
 
     private void between(byte b) {
+        if (b == '}') {
+            refuseIfEndedEarly();
+        } else if (b != ',' && b != '"') {
+            doubtThroughLine = NONE;
+        }
         if (b == '[') {
             openArrays++;
         } else if (b == ']' && openArrays > 0) {
@@ -167,6 +186,7 @@ final class EventSplitter {
             pieceStart = at;
             pieceLine = line;
             pieceColumn = at - lineStart;
+            pieceIndent = indent;
             depth = 1;
             listsInPiece = 0;
             spansLines = false;
@@ -175,8 +195,9 @@ final class EventSplitter {
 
     /** Also notes where to restart. What is indented under an object's own lines is a part of it, and never an event. */
     private boolean provesBroken(byte b) {
-        if (atLineStart && b == '{' && restart == null && (indent <= pieceColumn || !spansLines)) {
-            restart = new Restart(at - pieceStart, line, at - lineStart);
+        boolean eventMayBegin = atLineStart ? indent <= pieceColumn || !spansLines : afterEnds && indent <= pieceIndent;
+        if (b == '{' && restart == null && eventMayBegin) {
+            restart = new Restart(at - pieceStart, line, at - lineStart, indent);
         }
         spansLines |= atLineStart && b != '{' && b != ',' && b != '[';
         if (restart == null) {
@@ -200,6 +221,9 @@ final class EventSplitter {
             depth++;
         } else if (b == '}' && --depth == 0) {
             endPiece(at + 1);
+            if (!atLineStart || indent > pieceIndent) {
+                doubtThroughLine = line == pieceLine ? line : Long.MAX_VALUE;
+            }
         } else if (b == '[') {
             listsInPiece++;
         } else if (b == ']') {
@@ -207,8 +231,24 @@ final class EventSplitter {
         }
     }
 
+    private boolean isEndInDoubt() {
+        return line <= doubtThroughLine;
+    }
+
+    /** What stands before the brace may be a valid event that lacks its amount, and its mended line would be a duplicate. */
+    private void refuseIfEndedEarly() {
+        if (isEndInDoubt()) {
+            Piece half = pieces.remove(pieces.size() - 1);
+            pieces.add(new Piece(half.line, half.text, "the event has a } too many"));
+            doubtThroughLine = NONE;
+        }
+    }
+
     private void inStray(byte b) {
-        if (openArrays > 0 && (b == ',' || b == ']')) {
+        if (b == ':') {
+            refuseIfEndedEarly();
+        }
+        if ((openArrays > 0 && (b == ',' || b == ']')) || (afterEnds && b == '{')) {
             endPiece(at);
             between(b);
         }
@@ -219,6 +259,7 @@ final class EventSplitter {
             at = (int) (pieceStart + restart.offsetInPiece);
             line = restart.line;
             lineStart = at - restart.column;
+            indent = restart.indent;
         }
         endPiece(at);
     }
@@ -230,6 +271,7 @@ final class EventSplitter {
                         : new Piece(pieceLine, Bytes.EMPTY, "the event is longer than " + MAX_EVENT_BYTES + " bytes"));
         place = Place.BETWEEN;
         restart = null;
+        doubtThroughLine = NONE;
         quoted = false;
         escaped = false;
     }

@@ -62,6 +62,57 @@ class EventFileTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {", ", "", " ], [ "})
+    void aBrokenLineCostsNoLaterEventThatBeginsWhereTheLastEnds(String between) throws IOException {
+        List<String> lines = List.of(
+                "{",
+                "  \"id\" : \"a\",",
+                "  \"tags\" : [ 1, 2 ],",
+                "  \"parts\" : [ {",
+                "    \"n\" : 1",
+                "  }, {",
+                "    \"n\" : 2",
+                "  } ]",
+                "}");
+        String event = String.join("\n", lines);
+        for (int line = 1; line < lines.size() - 1; line++) {
+            for (int cut = 0; cut < lines.get(line).length(); cut++) {
+                List<String> broken = new ArrayList<>(lines);
+                broken.set(line, lines.get(line).substring(0, cut));
+                String text = "[ " + String.join("\n", broken) + (between + event).repeat(3) + " ]";
+                assertThat(split(text))
+                        .as(text)
+                        .filteredOn(piece -> piece.matches("\\d+ " + Pattern.quote(event)))
+                        .hasSize(3);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'id':'1'},'data':{'value':500}}",
+                "{'id':'1','data':{'unit':'s'},'value':500}}",
+                "{\n  'id':'1'},\n  'data':{'value':500}\n}",
+                "{\n  'data':{\n    'unit':'s'},\n    'value':500\n  }\n}"
+            })
+    void whatStandsBeforeAStrayBraceIsNoEvent(String broken) throws IOException {
+        for (String form : List.of("%s\n%s\n", "[%s,%s]")) {
+            List<String> pieces = split(form.formatted(broken.replace('\'', '"'), EVENT));
+
+            assertThat(pieces.get(0)).isEqualTo("1 the event has a } too many");
+            assertThat(pieces.get(pieces.size() - 1)).endsWith(" " + EVENT);
+        }
+    }
+
+    @Test
+    void anotherLineOrElementNeverSpoilsAnEvent() throws IOException {
+        assertThat(split(EVENT + "\n\"id\":\"2\"}")).startsWith("1 " + EVENT);
+        assertThat(split("[" + EVENT + ",\"text\"]")).startsWith("1 " + EVENT);
+        assertThat(split("{\n\"id\":1\n},\n\"id\":2\n}")).startsWith("1 {\n\"id\":1\n}");
+    }
+
     @Test
     void aLineCutInsideAListCostsNoneOfMegabytesOfLaterEvents() throws IOException {
         String text = "[\n  {\"list\":[1" + (",\n  " + EVENT).repeat(50_000) + "\n]";

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 record UndecodableRoute(HttpApi.Services node) {
     Route route() {
         return Route.post("/v1/refused-events", Access.INGEST, this::post)
+                .withQuery("dropped")
                 .withBody(Undecodable.MAX_REPORT_BYTES, 2L * Undecodable.MAX_REPORT_BYTES);
     }
 
@@ -30,7 +31,8 @@ record UndecodableRoute(HttpApi.Services node) {
         List<InvalidEvent> events = Arrays.stream(reported)
                 .map(event -> new InvalidEvent(event.detail(), Bytes.utf8(event.text())))
                 .toList();
+        int dropped = (int) request.number("dropped", 0, Integer.MAX_VALUE, 0);
         node.metrics().countHttpEvents(new int[0], events.size());
-        return node.invalid().keep(events).thenApply(kept -> Response.json(Map.of("reported", events.size())));
+        return node.invalid().keep(events, dropped).thenApply(kept -> Response.json(Map.of("reported", events.size())));
     }
 }

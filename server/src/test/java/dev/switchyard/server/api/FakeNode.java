@@ -71,7 +71,7 @@ final class FakeNode implements AutoCloseable {
                 fake(LedgerClient.class),
                 reads,
                 fake(Gateway.class),
-                events -> CompletableFuture.completedFuture(null),
+                (events, dropped) -> CompletableFuture.completedFuture(null),
                 fake(ControlClient.class),
                 new NodeMetrics(),
                 MemoryBudget.ofHeap());

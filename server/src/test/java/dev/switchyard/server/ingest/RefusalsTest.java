@@ -84,8 +84,8 @@ class RefusalsTest extends IngestFixture {
                 {'subject':'b','data':2}
                 no JSON""");
 
-        first.ingest.refusals().keepInvalid(sent.invalid()).join();
-        cluster.nodes.get(1).ingest.refusals().keepInvalid(sent.invalid()).join();
+        first.ingest.refusals().keepInvalid(sent.invalid(), 0).join();
+        cluster.nodes.get(1).ingest.refusals().keepInvalid(sent.invalid(), 0).join();
 
         assertThat(refused(2, "a")).extracting(RefusedEvents.Event::time).containsExactly("today");
         assertThat(refused(2, "b"))
@@ -101,7 +101,7 @@ class RefusalsTest extends IngestFixture {
     void refusalsOutliveTheNodeThatMadeThemEvenIfAnotherWasDown() {
         cluster.nodes.get(1).kill();
         post(0, 0, 100, Instant.EPOCH).join();
-        first.ingest.refusals().keepInvalid(decode("{}").invalid()).join();
+        first.ingest.refusals().keepInvalid(decode("{}").invalid(), 0).join();
 
         first.kill();
 
@@ -113,7 +113,7 @@ class RefusalsTest extends IngestFixture {
     @ValueSource(strings = {"node-", "successor-"})
     void refusalsOutliveEveryDiskOrNodeBeingReplacedInTurn(String newName) throws Exception {
         post(0, 0, 20_000, Instant.EPOCH).join();
-        first.ingest.refusals().keepInvalid(decode("{}").invalid()).join();
+        first.ingest.refusals().keepInvalid(decode("{}").invalid(), 0).join();
 
         for (int old = 0; old < 3; old++) {
             MockNodes.Node fresh = cluster.replace(old, newName + old);
@@ -142,13 +142,16 @@ class RefusalsTest extends IngestFixture {
                 "{'subject':'acme','data':{'subject':'globex','id':'2'}}",
                 "{'subject':'acme','id':'1','source':'globex','id':'2'}",
                 "{'subject':'acme','type':'globex','subject':'globex'}",
+                "{'subject':'acme','data_base64':'globex=='}",
+                "{'subject':'acme','data':'[globex]'}",
+                "{'subject':'acme','data':{'body':'{\\'subject\\':\\'globex\\'}'}}",
                 "{'subject':'acme','data':globex"
             })
     void aTenantSeesNothingOfATornLineButThatItWasRefused(String torn) {
-        first.ingest.refusals().keepInvalid(decode(torn).invalid()).join();
+        first.ingest.refusals().keepInvalid(decode(torn).invalid(), 0).join();
         first.ingest
                 .refusals()
-                .keepInvalid(decode("{'subject':'acme','id':'whole'}").invalid())
+                .keepInvalid(decode("{'subject':'acme','id':'whole'}").invalid(), 0)
                 .join();
 
         RefusedEvents own = first.ingest

@@ -113,7 +113,7 @@ public final class EventsRoute {
         bodies.takeOrRefuse(heldBytes);
         return judge(events, backfill)
                 .thenCombineAsync(
-                        invalid.keep(events.invalid()), (judged, kept) -> writer.write(judged), request.network())
+                        invalid.keep(events.invalid(), 0), (judged, kept) -> writer.write(judged), request.network())
                 .whenComplete((response, failure) -> bodies.bytes().give(heldBytes));
     }
 

@@ -19,6 +19,7 @@ import dev.switchyard.protocol.Verdict;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +88,7 @@ final class RefusalText {
     private static RefusedEvents.Event withheld(Refusal refusal) {
         return new RefusedEvents.Event(
                 "invalid",
-                "its text is not one well-formed event and may hold other tenants' data, so only a token for all tenants shows it",
+                "its text may hold other tenants' data, so only a token for all tenants shows it",
                 refusal.attributes().get("subject"),
                 null,
                 null,
@@ -99,16 +100,21 @@ final class RefusalText {
                 Instant.ofEpochSecond(refusal.atS()));
     }
 
-    /** A torn line can run on into another tenant's event, at any depth. */
+    /** A torn line can run on into another tenant's event, at any depth, and data that is a string may be a whole batch. */
     private static boolean isOneTenants(Bytes text) {
         try (JsonParser json = Json.MAPPER.createParser(text.array(), text.offset(), text.length())) {
             json.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
             int subjects = 0;
             do {
-                subjects += json.nextToken() == JsonToken.FIELD_NAME
-                                && json.currentName().equalsIgnoreCase("subject")
-                        ? 1
-                        : 0;
+                JsonToken token = json.nextToken();
+                String name = String.valueOf(json.currentName()).toLowerCase(Locale.ROOT);
+                if (token == JsonToken.VALUE_STRING
+                        && (name.equals("data")
+                                || name.equals("data_base64")
+                                || json.getText().contains("\"subject"))) {
+                    return false;
+                }
+                subjects += token == JsonToken.FIELD_NAME && name.equals("subject") ? 1 : 0;
             } while (!json.getParsingContext().inRoot());
             return subjects == 1 && json.nextToken() == null;
         } catch (IOException broken) {

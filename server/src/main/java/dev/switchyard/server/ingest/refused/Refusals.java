@@ -95,7 +95,8 @@ public final class Refusals implements AutoCloseable {
     }
 
     /** For events that reach no partition. It copies their texts, and completes normally within about a second. */
-    public CompletableFuture<Void> keepInvalid(List<InvalidEvent> events) {
+    public CompletableFuture<Void> keepInvalid(List<InvalidEvent> events, int dropped) {
+        keeper(RefusalList.INVALID_OR_EARLY).skip(dropped);
         long nowS = link.timeline().timeS();
         RefusalBatch.Builder batch = begin(RefusalList.INVALID_OR_EARLY);
         events.forEach(event -> batch.add(Refusal.of(self, nowS, event)));

@@ -1,0 +1,13 @@
+# `send` billed the first half of a line with a stray brace
+
+**Found by** a tester of clients and connectors, a model.
+
+**How it showed.** A `}` stood before `data`. The line was listed as refused, but its first half had counted with no amount, so the mended line was a duplicate and 500 was billed as 0.
+
+**Cause.** The splitter ends an event where its braces balance, and that half was a valid event.
+
+**Fix.** If a member or another `}` follows an object, the object is refused. That holds on the same line, and on later ones for an object that spans lines and whose end is not aligned with its start. Refusing on any trailing text was rejected, since `[event, 5]` must keep its event. A first try waited only if more input was ready, and the test that feeds single bytes showed that the result then depended on timing.
+
+**Cost.** In a live pipe an event is sent at the end of its line, and no longer at its last brace.
+
+**Test.** `EventFileTest.whatStandsBeforeAStrayBraceIsNoEvent`.
