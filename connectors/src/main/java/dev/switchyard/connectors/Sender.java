@@ -31,6 +31,8 @@ public final class Sender implements AutoCloseable {
                     .waitForStalledLogs(true)
                     .backfill(backfill)
                     .connect();
+        } catch (IllegalArgumentException e) {
+ throw Failure.wrongCall(String.valueOf(e.getMessage()));
         } catch (SwitchyardException e) {
             throw Failure.refused(String.valueOf(e.getMessage()));
         }

@@ -1,4 +1,6 @@
 package dev.switchyard.connectors.kafka;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
@@ -16,13 +18,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The records on their way to the cluster, oldest first. A record is settled once it counts, or
- * has an acknowledged dead letter. For the poll loop's thread.
+ * The records on their way to the cluster. A record is settled once it counts, or has an acknowledged dead letter. Each
+ * partition settles in its own order, since the cluster may make one tenant wait for long. For the poll loop's thread.
  */
 final class Deliveries {
     private static final Logger LOG = LoggerFactory.getLogger(Deliveries.class);
@@ -34,7 +36,7 @@ final class Deliveries {
 
     private final Sender sender;
     private final DeadLetters deadLetters;
-    private final Deque<Delivery> inFlight = new ArrayDeque<>();
+    private final Map<TopicPartition, Line> inFlight = new HashMap<>();
     private final Outage stall = new Outage("verdicts, or for Kafka to take dead letters");
     private long bytes;
     private Tally tally = Tally.NONE;
@@ -42,14 +44,18 @@ final class Deliveries {
 
     private record Delivery(Runnable onSettled, long bytes, long sentNs, CompletableFuture<Shipment.Receipt> done) {}
 
+    /** One partition's, oldest first. It is never empty. */
+    private static final class Line {
+        final Deque<Delivery> deliveries = new ArrayDeque<>();
+        long bytes;
+    }
+
     Deliveries(Sender sender, DeadLetters deadLetters) {
         this.sender = sender;
         this.deadLetters = deadLetters;
     }
 
-    void send(ConsumerRecords<byte[], byte[]> polled, Runnable onSettled) {
-        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>(polled.count());
-        polled.forEach(records::add);
+    void send(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, Runnable onSettled) {
         Shipment shipment = new Shipment();
         records.parallelStream().map(KafkaBinding::decode).toList().forEach(shipment::add);
         long size = records.stream()
@@ -59,37 +65,51 @@ final class Deliveries {
         CompletableFuture<Shipment.Receipt> done = sender.send(shipment)
                 .thenCompose(
                         receipt -> deadLetters.send(letters(receipt, records)).thenApply(sent -> receipt));
-        inFlight.add(new Delivery(onSettled, size, System.nanoTime(), done));
+        Line line = inFlight.computeIfAbsent(partition, first -> new Line());
+        line.deliveries.add(new Delivery(onSettled, size, System.nanoTime(), done));
+        line.bytes += size;
         bytes += size;
     }
 
     /** Settles, in order, the deliveries that finish within this time. Throws if one has failed. */
     void settle(Duration patience) {
         long deadlineNs = System.nanoTime() + patience.toNanos();
-        while (!inFlight.isEmpty() && finishes(inFlight.element(), deadlineNs)) {
-            Shipment.Receipt receipt = inFlight.element().done().join();
-            Delivery oldest = inFlight.remove();
+        inFlight.values().forEach(line -> settle(line, deadlineNs));
+        inFlight.values().removeIf(line -> line.deliveries.isEmpty());
+        if (hasWaited(STALL)) {
+            stall.note("no answer for " + STALL.toSeconds() + " s. The events stay in Kafka, and are growing late");
+        } else {
+            stall.end();
+        }
+    }
+
+    private void settle(Line line, long deadlineNs) {
+        while (!line.deliveries.isEmpty() && finishes(line.deliveries.element(), deadlineNs)) {
+            Shipment.Receipt receipt = line.deliveries.element().done().join();
+            Delivery oldest = line.deliveries.remove();
             oldest.onSettled().run();
+            line.bytes -= oldest.bytes();
             bytes -= oldest.bytes();
             tally = tally.plus(receipt.tally());
             warnOfRefusals(receipt);
-            stall.end();
-        }
-        if (hasWaited(STALL)) {
-            stall.note("no answer for " + STALL.toSeconds() + " s. The events stay in Kafka, and are growing late");
         }
     }
 
     boolean hasWaited(Duration time) {
-        return !inFlight.isEmpty() && System.nanoTime() - inFlight.element().sentNs() > time.toNanos();
+        long nowNs = System.nanoTime();
+        return inFlight.values().stream()
+                .flatMap(line -> line.deliveries.stream().limit(1))
+                .anyMatch(oldest -> nowNs - oldest.sentNs() > time.toNanos());
     }
 
     boolean isEmpty() {
         return inFlight.isEmpty();
     }
 
-    boolean isFull() {
-        return bytes >= MAX_BYTES;
+    /** None may hold more than is still free, so those that wait leave room for the others. */
+    boolean hasRoomFor(TopicPartition partition) {
+        Line line = inFlight.get(partition);
+        return (line == null ? 0 : line.bytes) < MAX_BYTES - bytes;
     }
 
     Tally tally() {

@@ -1,4 +1,5 @@
 package dev.switchyard.connectors.kafka;
+import java.util.Set;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.connectors.Outage;
@@ -98,8 +99,8 @@ public final class KafkaSource {
                 deliveries.settle(Duration.ZERO);
                 keepUp();
                 ConsumerRecords<byte[], byte[]> records = poll();
-                if (!records.nextOffsets().isEmpty()) {
-                    deliveries.send(records, offsets.track(records));
+                for (TopicPartition partition : records.nextOffsets().keySet()) {
+                    deliveries.send(partition, records.records(partition), offsets.track(partition, records));
                 }
             }
             finishInFlight();
@@ -142,12 +143,15 @@ public final class KafkaSource {
 
     /** Polls even when it has no room, to stay in the group while the cluster is away. */
     private ConsumerRecords<byte[], byte[]> poll() {
-        if (deliveries.isFull() || !gaps.isEmpty()) {
-            consumer.pause(consumer.assignment());
-        } else {
-            consumer.resume(consumer.paused().stream()
-                    .filter(offsets.partitions()::contains)
-                    .toList());
+        Set<TopicPartition> placed = offsets.partitions();
+        Set<TopicPartition> paused = consumer.paused();
+        for (TopicPartition partition : consumer.assignment()) {
+            boolean wanted = gaps.isEmpty() && placed.contains(partition) && deliveries.hasRoomFor(partition);
+            if (wanted && paused.contains(partition)) {
+                consumer.resume(List.of(partition));
+            } else if (!wanted && !paused.contains(partition)) {
+                consumer.pause(List.of(partition));
+            }
         }
         limit.startPoll();
         try {
@@ -203,7 +207,7 @@ public final class KafkaSource {
     }
 
     private void seek(TopicPartition partition, OffsetAndMetadata offset) {
-        deliveries.send(ConsumerRecords.empty(), offsets.seek(partition, offset));
+        deliveries.send(partition, List.of(), offsets.seek(partition, offset));
     }
 
     private void finishInFlight() {

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -60,17 +60,14 @@ final class Offsets {
     /** Moves within a partition. Returns what to run once all that was read before is settled. */
     Runnable seek(TopicPartition partition, OffsetAndMetadata offset) {
         consumer.seek(partition, offset);
-        return settling(Map.of(partition, offset));
+        return settling(partition, offset);
     }
 
-    /** Returns what to run once these records, and all before them, are settled. */
-    Runnable track(ConsumerRecords<byte[], byte[]> records) {
-        Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(records.nextOffsets());
+    /** Returns what to run once the partition's records among these, and all before them, are settled. */
+    Runnable track(TopicPartition partition, ConsumerRecords<byte[], byte[]> records) {
+        OffsetAndMetadata next = Objects.requireNonNull(records.nextOffsets().get(partition));
         // A fetch that brought nothing gives the old offset again, but without its epoch.
-        next.entrySet()
-                .removeIf(each -> each.getValue().leaderEpoch().isEmpty()
-                        && records.records(each.getKey()).isEmpty());
-        return settling(next);
+        return next.leaderEpoch().isEmpty() && records.records(partition).isEmpty() ? () -> {} : settling(partition, next);
     }
 
     boolean hasUncommitted() {
@@ -105,10 +102,8 @@ final class Offsets {
         partitions.forEach(placed::remove);
     }
 
-    private Runnable settling(Map<TopicPartition, OffsetAndMetadata> offsets) {
-        Map<Mark, OffsetAndMetadata> next = new HashMap<>();
-        offsets.forEach((partition, offset) ->
-                Optional.ofNullable(placed.get(partition)).ifPresent(mark -> next.put(mark, offset)));
-        return () -> next.forEach((mark, offset) -> mark.settled = in(mark.topicId, offset));
+    private Runnable settling(TopicPartition partition, OffsetAndMetadata offset) {
+        Mark mark = placed.get(partition);
+        return mark == null ? () -> {} : () -> mark.settled = in(mark.topicId, offset);
     }
 }

@@ -1,0 +1,13 @@
+# One tenant's fast clock stopped the Kafka source for all
+
+**Found by** a tester of clients and connectors, a model.
+
+**How it showed.** A tenant 100 s ahead filled its room for early events, and got `unknown`. A punctual tenant in another Kafka partition lost 380 of 900 events to dead letters.
+
+**Cause.** Whole polls settled in one order, so the waiting records filled the source's memory, and every partition was paused.
+
+**Fix.** Each partition settles by itself, and is paused once it holds as much as is still free. Tenants in the same partition still wait: an offset cannot pass a record that has not counted, and memory is finite.
+
+**Cost.** A poll becomes one shipment for each partition. A topic of one partition has half as much in flight.
+
+**Test.** `KafkaRecoveryTest.aTenantThatMustWaitHoldsUpOnlyItsOwnPartition`.
