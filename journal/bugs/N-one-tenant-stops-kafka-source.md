@@ -10,4 +10,4 @@
 
 **Cost.** A poll becomes one shipment for each partition. A topic of one partition has half as much in flight.
 
-**Test.** `KafkaRecoveryTest.aTenantThatMustWaitHoldsUpOnlyItsOwnPartition`.
+**Test.** `DeliveriesTest`.

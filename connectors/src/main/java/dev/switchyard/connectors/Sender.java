@@ -32,7 +32,7 @@ public final class Sender implements AutoCloseable {
                     .backfill(backfill)
                     .connect();
         } catch (IllegalArgumentException e) {
- throw Failure.wrongCall(String.valueOf(e.getMessage()));
+            throw Failure.wrongCall(String.valueOf(e.getMessage()));
         } catch (SwitchyardException e) {
             throw Failure.refused(String.valueOf(e.getMessage()));
         }

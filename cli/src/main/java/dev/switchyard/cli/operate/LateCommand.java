@@ -14,7 +14,7 @@ public final class LateCommand extends RefusalListCommand {
     public Integer call() {
         JsonNode json = fetch("/v1/late-events");
         LateEvents page = Operator.convert(json, LateEvents.class);
-        Table table = new Table("TENANT", "METER", "SOURCE", "ID", "TIME", "VALUE", "REFUSED AT", "COUNTED");
+        Table table = new Table("TENANT", "METER", "SOURCE", "ID", "TIME", "VALUE", "REFUSED AT", "HAD COUNTED");
         for (LateEvents.Event event : page.events()) {
             table.row(
                     event.tenant(),

@@ -17,7 +17,7 @@ public record LateEvents(List<Event> events, @Nullable String next, long dropped
     /**
      * @param value a decimal without an exponent; null if the event has none
      * @param rest the event's other attributes, and its {@code data} without the value
-     * @param refusedAt the log time of its last refusal
+     * @param refusedAt the log time of its first refusal
      * @param mayHaveCounted whether it may have counted earlier; if not, it had never counted when it was refused
      */
     public record Event(

@@ -1,11 +1,8 @@
 package dev.switchyard.connectors.kafka;
-import java.util.HashMap;
-import java.util.Map;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
 import dev.switchyard.connectors.Outage;
-import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Setback;
 import dev.switchyard.connectors.Shipment;
 import dev.switchyard.connectors.Tally;
@@ -14,9 +11,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -34,7 +34,7 @@ final class Deliveries {
     private static final Duration STALL = Duration.ofSeconds(15);
     private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
 
-    private final Sender sender;
+    private final Function<Shipment, CompletableFuture<Shipment.Receipt>> sender;
     private final DeadLetters deadLetters;
     private final Map<TopicPartition, Line> inFlight = new HashMap<>();
     private final Outage stall = new Outage("verdicts, or for Kafka to take dead letters");
@@ -50,7 +50,7 @@ final class Deliveries {
         long bytes;
     }
 
-    Deliveries(Sender sender, DeadLetters deadLetters) {
+    Deliveries(Function<Shipment, CompletableFuture<Shipment.Receipt>> sender, DeadLetters deadLetters) {
         this.sender = sender;
         this.deadLetters = deadLetters;
     }
@@ -62,7 +62,7 @@ final class Deliveries {
                 .mapToLong(record -> PollLimit.sizeOf(
                         record.headers(), (long) record.serializedKeySize() + record.serializedValueSize()))
                 .sum();
-        CompletableFuture<Shipment.Receipt> done = sender.send(shipment)
+        CompletableFuture<Shipment.Receipt> done = sender.apply(shipment)
                 .thenCompose(
                         receipt -> deadLetters.send(letters(receipt, records)).thenApply(sent -> receipt));
         Line line = inFlight.computeIfAbsent(partition, first -> new Line());

@@ -1,5 +1,4 @@
 package dev.switchyard.connectors.kafka;
-import java.util.Set;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.connectors.Outage;
@@ -11,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
@@ -77,7 +77,7 @@ public final class KafkaSource {
             topics.prepare();
             new StartingOffsets(topics).bookmarkNewTopics();
             try (DeadLetters deadLetters = new DeadLetters(settings)) {
-                source = new KafkaSource(settings, topics, new Deliveries(sender, deadLetters));
+                source = new KafkaSource(settings, topics, new Deliveries(sender::send, deadLetters));
                 return source.consume(stop);
             }
         } catch (KafkaException | CompletionException e) {

@@ -67,7 +67,9 @@ final class Offsets {
     Runnable track(TopicPartition partition, ConsumerRecords<byte[], byte[]> records) {
         OffsetAndMetadata next = Objects.requireNonNull(records.nextOffsets().get(partition));
         // A fetch that brought nothing gives the old offset again, but without its epoch.
-        return next.leaderEpoch().isEmpty() && records.records(partition).isEmpty() ? () -> {} : settling(partition, next);
+        return next.leaderEpoch().isEmpty() && records.records(partition).isEmpty()
+                ? () -> {}
+                : settling(partition, next);
     }
 
     boolean hasUncommitted() {

@@ -34,8 +34,15 @@ record Refusal(String origin, long atS, byte code, String detail, boolean asText
         return code == Verdict.ADJUSTED.code();
     }
 
-    /** Whether it tells how its identity stands, where the other does not. */
+    boolean isLate() {
+        return verdict() == Verdict.TOO_LATE;
+    }
+
+    /** Whether it tells how its identity stands, where the other does not. Of two late events the first is billed. */
     boolean supersedes(Refusal other) {
+        if (isLate() && other.isLate()) {
+            return atS < other.atS;
+        }
         return atS > other.atS || (atS == other.atS && isSettled() && !other.isSettled());
     }
 

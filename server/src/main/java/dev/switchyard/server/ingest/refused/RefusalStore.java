@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionOptionsFIFO;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.InfoLogLevel;
@@ -39,6 +41,7 @@ final class RefusalStore implements AutoCloseable {
 
     private final String self;
     private final CompactionOptionsFIFO fifo;
+    private final BloomFilter filter;
     private final Options options;
     private final WriteOptions synced;
     private final RocksDB db;
@@ -51,7 +54,9 @@ final class RefusalStore implements AutoCloseable {
         RocksDB.loadLibrary();
         Files.createDirectories(folder);
         fifo = new CompactionOptionsFIFO().setMaxTableFilesSize(maxBytes);
+        filter = new BloomFilter(); // Each late event is looked up, in every file.
         options = new Options()
+                .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter))
                 .setCreateIfMissing(true)
                 .setCompactionStyle(CompactionStyle.FIFO)
                 .setCompactionOptionsFIFO(fifo)
@@ -117,14 +122,17 @@ final class RefusalStore implements AutoCloseable {
         Map<ByteBuffer, Refusal> added = new HashMap<>();
         for (Refusal refusal : refusals) {
             ByteBuffer key = ByteBuffer.wrap(keys.of(refusal));
-            if (!refusal.isSettled()) {
+            if (!refusal.isSettled() && !refusal.isLate()) {
                 added.put(key, refusal);
                 continue;
             }
-            // Only where it hides something, or a large backfill would push unbilled events out of the store.
-            Refusal hidden = added.containsKey(key) ? added.get(key) : get(key.array());
-            if (hidden != null) {
-                added.put(key, Refusal.settled(hidden.origin(), refusal.atS(), Bytes.EMPTY));
+            Refusal before = added.containsKey(key) ? added.get(key) : get(key.array());
+            if (refusal.isLate()) {
+                // Written again even if the earlier one stays, so that it is the last to be dropped.
+                added.put(key, before != null && before.isLate() ? Refusal.newer(before, refusal) : refusal);
+            } else if (before != null) {
+                // Only where it hides something, or a large backfill would push unbilled events out of the store.
+                added.put(key, Refusal.settled(before.origin(), refusal.atS(), Bytes.EMPTY));
             }
         }
         write(added, own, newlySkipped);
@@ -210,6 +218,7 @@ final class RefusalStore implements AutoCloseable {
         db.close();
         synced.close();
         options.close();
+        filter.close();
         fifo.close();
     }
 

@@ -131,6 +131,28 @@ class RefusalStoreTest {
     }
 
     @Test
+    void ofTwoLateEventsWithOneIdentityTheFirstStays(@TempDir Path data) throws Exception {
+        Refusal first = refusals(5, 6).get(0);
+        Refusal inTheSameSecond = new Refusal("later", 5, first.code(), "", false, first.event());
+        Refusal later = new Refusal("later", 6, first.code(), "", false, first.event());
+        try (RefusalStore both = new RefusalStore(data.resolve("both"), SELF, MAX_BYTES);
+                RefusalStore other = new RefusalStore(data.resolve("other"), SELF, MAX_BYTES)) {
+            both.add(List.of(first, inTheSameSecond), 2, 0);
+            both.add(List.of(later), 1, 0);
+            other.add(List.of(later), 1, 0);
+
+            both.merge(other.read(ALL, 0).entries());
+            other.merge(both.read(ALL, 0).entries());
+
+            for (RefusalStore store : List.of(both, other)) {
+                assertThat(store.read(ALL, 0).entries())
+                        .extracting(entry -> entry.refusal().origin())
+                        .containsExactly(SELF);
+            }
+        }
+    }
+
+    @Test
     void everyOriginBelongsOnThreeKeepersWhetherOrNotItIsOne() {
         List<Member> keepers = Stream.of("b", "d", "f", "h", "j")
                 .map(name -> new Member(name, "", 0, null))
