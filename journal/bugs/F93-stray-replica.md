@@ -8,6 +8,9 @@ Found by the tester of replication and disks, a model.
 
 **Fix.** Only the replicas that the roster places on a node count.
 
-**What is left.** The stray replica keeps its folder until its group's members next change, since only that proves that it will never be a member.
+The stray replica also kept its folder, since only a later configuration proves that it will never be a member. Each new leader writes one. So a leader that such a replica has asked for 10 s, with no move under way, hands over.
+Letting the replica delete itself on the roster's word was dropped: the move could have begun again meanwhile.
 
-**Test.** `MembershipTest.aReplicaThatAMoveLeftBehindDoesNotKeepLeadersFromItsNode`.
+**Cost.** One planned handover. A stray that has restarted with no entry at all knows nobody to ask, and keeps an empty folder.
+
+**Test.** `MembershipTest.aReplicaThatAMoveLeftBehindDoesNotKeepLeadersFromItsNode` and `MoveTest.aReplicaThatWasInvitedInVainDeletesItself`.

@@ -70,6 +70,7 @@ final class Engine implements AutoCloseable {
     private final RaftServer.Division division;
     private final RatisLog log;
     private final ApplierSignal applier = new ApplierSignal(this::appliesAtLeisure);
+    private final Strays strays = new Strays(this);
     private final AtomicInteger handovers = new AtomicInteger();
     private final AtomicBoolean condemned = new AtomicBoolean();
     private volatile boolean laggards;
@@ -145,6 +146,10 @@ final class Engine implements AutoCloseable {
 
     ApplierSignal applier() {
         return applier;
+    }
+
+    Strays strays() {
+        return strays;
     }
 
     ColdStart coldStart() {

@@ -85,6 +85,9 @@ record PeerService(HostContext context, RatisHost host) {
     private CompletableFuture<Bytes> report(Peers.Question question) {
         // The replica that answers must be the one that has noted the asker.
         RatisReplica replica = host.replica(question.group());
+        if (replica != null && question.asker() != null) {
+            replica.askedBy(question.asker());
+        }
         CompletableFuture<Void> noted = replica == null
                 ? CompletableFuture.completedFuture(null)
                 : replica.fence().hear(question);

@@ -326,6 +326,10 @@ final class RatisReplica {
         return Optional.ofNullable(engine).map(Engine::archiveKeeper);
     }
 
+    void askedBy(ReplicaId peer) {
+        Optional.ofNullable(engine).ifPresent(running -> running.strays().askedBy(peer));
+    }
+
     Optional<Report> report() {
         return Optional.ofNullable(engine).map(Engine::report);
     }

@@ -44,6 +44,7 @@ final class Hosts implements AutoCloseable {
     /** Names that resolve to another node's address. */
     final Map<String, String> misdirected = new ConcurrentHashMap<>();
 
+    final Map<String, BooleanSupplier> unreachableWhile = new ConcurrentHashMap<>();
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
     private final Path root;
@@ -197,6 +198,7 @@ final class Hosts implements AutoCloseable {
                         || isolated.contains(from)
                         || isolated.contains(to)
                         || deaf.contains(to)
+                        || unreachableWhile.getOrDefault(to, () -> false).getAsBoolean()
                         || mute.contains(from)
                 ? null
                 : node.address();

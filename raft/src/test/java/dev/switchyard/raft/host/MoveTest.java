@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.raft.Replica;
+import dev.switchyard.raft.message.Peers;
 import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -161,15 +163,10 @@ class MoveTest {
             Replica leading = hosts.machine(leader).replica;
             List<String> goal = List.of(leader, hosts.followers().get(0), "d");
             hosts.start("d");
-            // The change waits for the other followers, until the newcomer is cut off.
-            List<String> followers = hosts.followers();
-            followers.forEach(name -> hosts.freeBytes.put(name, 0L));
-            var moving = leading.moveTo(goal);
-            await("the change begins", () -> isChanging(hosts, leader));
-            hosts.isolate("d");
-            hosts.freeBytes.clear();
+            Engine engine = engineOf(hosts, leader);
+            hosts.unreachableWhile.put("d", () -> engine.memberNodes().contains("d"));
 
-            assertThatThrownBy(moving::join).hasMessageContaining("d does not know");
+            assertThatThrownBy(() -> leading.moveTo(goal).join()).hasMessageContaining("d does not know");
             move(hosts, ABC);
         }
     }
@@ -224,6 +221,21 @@ class MoveTest {
             }
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void aReplicaThatWasInvitedInVainDeletesItself() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            Report inviter = engineOf(hosts, hosts.leader()).report();
+            hosts.start("d")
+                    .accept(new Peers.Invite(hosts.group, new ReplicaId("d", inviter.settledIndex() + 1), inviter));
+
+            await("d removes its replica", () -> hosts.host("d").replicas().isEmpty());
+            assertThat(hosts.replicaFolder("d").storage()).doesNotExist();
+            move(hosts, ABD);
         }
     }
 
