@@ -1,7 +1,9 @@
 package dev.switchyard.core.control.balance;
 
 import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.Invitations.Invitation;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.cluster.Placement;
@@ -78,14 +80,19 @@ public final class ReplicaBalancer {
         }
     }
 
-    private Map<GroupId, String> unanswered() {
-        Map<GroupId, String> newcomers = new HashMap<>();
-        roster.moves().keySet().stream()
+    private List<Invitation> unanswered() {
+        return roster.moves().keySet().stream()
                 .filter(leaders::containsKey)
-                .forEach(group -> roster.newcomer(group)
+                .flatMap(group -> roster
+                        .newcomer(group)
                         .filter(node -> census.up(node, nowMs) != null && census.replica(group, node, nowMs) == null)
-                        .ifPresent(node -> newcomers.put(group, node)));
-        return newcomers;
+                        .map(node -> new Invitation(group, leaderOf(group), node))
+                        .stream())
+                .toList();
+    }
+
+    private String leaderOf(GroupId group) {
+        return Objects.requireNonNull(leaders.get(group)).node();
     }
 
     static boolean takesWork(Roster roster, NodeReports census, String node, long nowMs) {
@@ -103,7 +110,7 @@ public final class ReplicaBalancer {
     public Optional<Change.Moves> plan() {
         List<GroupId> led = roster.placement().keySet().stream()
                 .filter(leaders::containsKey)
-                .filter(group -> roster.births() == null || !group.isPartition())
+                .filter(group -> !isHeldBySplit(group))
                 .toList();
         led.forEach(this::settle);
         List<GroupId> still = led.stream()
@@ -133,6 +140,24 @@ public final class ReplicaBalancer {
                 : Optional.of(new Change.Moves(roster.revision(), begun, ended));
     }
 
+    /**
+     * A new log is founded from its parent's replicas, so during a split logs move only off a node that is gone, and only
+     * once the others have founded theirs.
+     */
+    private boolean isHeldBySplit(GroupId group) {
+        Births births = roster.births();
+        if (births == null || !group.isPartition() || roster.moves().containsKey(group)) {
+            return false;
+        }
+        GroupId born = births.includes(group)
+                ? group
+                : GroupId.partition(group.value() + births.count().logs() / 2);
+        Predicate<String> gone = node -> isGone(roster, census, node, nowMs);
+        return roster.nodesOf(group).stream().noneMatch(gone)
+                || !leaders.containsKey(born)
+                || !roster.nodesOf(born).stream().allMatch(gone.or(node -> census.current(born, node, nowMs)));
+    }
+
     /** Records where a group really is: at the end of a move, when one is given up, or when one given up went through. */
     private void settle(GroupId group) {
         List<String> actual = Objects.requireNonNull(leaders.get(group)).status().nodes().stream()
@@ -150,7 +175,7 @@ public final class ReplicaBalancer {
                 && roster.newcomer(group)
                         .filter(node -> census.silentMs(node, nowMs) > 2 * STEADY_MS
                                 || roster.draining(node)
-                                || (census.invitations().isPassedOver(node)
+                                || (census.invitations().isPassedOver(node, leaderOf(group))
                                         && census.replica(group, node, nowMs) == null)
                                 || (!actual.contains(node) && room.isOverdrawn(node)))
                         .isPresent();
@@ -214,8 +239,7 @@ public final class ReplicaBalancer {
             double mostCpu = census.strain(from, nowMs).urgentCpu() - LEAST_GAIN_CPU;
             still.stream()
                     .filter(group -> roster.nodesOf(group).contains(from) && workload.holding(group) > 0)
-                    .filter(group ->
-                            !Objects.requireNonNull(leaders.get(group)).node().equals(from))
+                    .filter(group -> !leaderOf(group).equals(from))
                     .filter(group -> movable(group, from))
                     .max(Comparator.comparingDouble(workload::holding))
                     .ifPresent(group -> unburden(
@@ -279,6 +303,7 @@ public final class ReplicaBalancer {
                 others,
                 takers.stream()
                         .filter(node -> !holders.contains(node.name()))
+                        .filter(node -> !census.invitations().isPassedOver(node.name(), leaderOf(group)))
                         .filter(node -> room.fits(group, node) && suits.test(node.name()))
                         .toList(),
                 load);

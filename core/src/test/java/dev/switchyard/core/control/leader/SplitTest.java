@@ -29,6 +29,20 @@ class SplitTest {
     }
 
     @Test
+    void otherLogsAreRepairedWhileANewLogCannotBeFounded() {
+        GroupId stuck = GroupId.partition(3);
+        rig.replicas.put(stuck, new ArrayList<>());
+        grow();
+        rig.runUntil(() -> rig.state.roster().births() != null);
+        String dead = rig.replicas.get(GroupId.partition(1)).get(0);
+        rig.down.add(dead);
+
+        rig.runUntil(() -> List.of(stuck, GroupId.partition(0))
+                .containsAll(rig.state.roster().groupsOn(dead)));
+        assertThat(rig.state.roster().hasFounded(6)).isFalse();
+    }
+
+    @Test
     void theLedgerIsRepairedWhileANewLogCannotBeFounded() {
         GroupId stuck = GroupId.partition(3);
         rig.replicas.put(stuck, new ArrayList<>());
