@@ -288,7 +288,7 @@ public final class ControlState {
             remember(request.id(), Outcome.refused("the token " + request.actor() + " has been revoked"));
             return;
         }
-        if (precedence.isOvertaken(request)) {
+        if (precedence.isOvertaken(request, config.ramp())) {
             remember(request.id(), Outcome.refused(Precedence.OVERTAKEN));
             return;
         }
@@ -301,12 +301,11 @@ public final class ControlState {
             outcome = Outcome.refused(refusal.reason());
         }
         remember(request.id(), outcome);
-        String subject = Precedence.subject(request.command());
         // A rollback that finds no ramp must hold too, against a first step that is still on its way.
         boolean holds = outcome.succeeded() || (request.command() instanceof Command.Rollback && config.ramp() == null);
-        if (upgraded && subject != null && holds) {
+        if (upgraded && Precedence.subject(request.command()) != null && holds) {
             config = config.revision() == order.revision() ? config.revised() : config;
-            precedence = precedence.with(subject, config.revision());
+            precedence = precedence.after(request.command(), config.revision());
         }
     }
 

@@ -2,7 +2,9 @@ package dev.switchyard.core.control;
 
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +19,40 @@ public record Precedence(Map<String, Long> revisions) {
     static final Precedence NONE = new Precedence(Map.of());
 
     private static final int MAX_SUBJECTS = 1024;
+    private static final String STEPS = "steps";
 
-    boolean isOvertaken(Request request) {
-        String subject = subject(request.command());
+    boolean isOvertaken(Request request, @Nullable Ramp ramp) {
         Long seen = request.seenRevision();
         // Its token may have been revoked since, and its name given to another.
         return seen != null
-                && (revisions.getOrDefault("token " + request.actor(), 0L) > seen
-                        || (subject != null && revisions.getOrDefault(subject, 0L) > seen));
+                && Stream.concat(Stream.of("token " + request.actor()), undoneBy(request.command(), ramp))
+                        .anyMatch(subject -> revisions.getOrDefault(subject, 0L) > seen);
     }
 
-    Precedence with(String subject, long revision) {
+    /** A command that stops a ramp is urgent, so it gives way only to those that it would really undo. */
+    private static Stream<String> undoneBy(Command command, @Nullable Ramp ramp) {
+        if (command instanceof Command.Rollback rollback && rollback.recompute() && ramp != null) {
+            return Stream.of(STEPS, "version " + ramp.candidate());
+        }
+        return command instanceof Command.Rollback || command instanceof Command.Pause
+                ? Stream.of(STEPS)
+                : Stream.ofNullable(subject(command));
+    }
+
+    /** For a command that has a {@link #subject}. */
+    Precedence after(Command command, long revision) {
+        Precedence next = with(Objects.requireNonNull(subject(command)), revision);
+        if (command instanceof Command.RampSet
+                || command instanceof Command.RampStart
+                || command instanceof Command.Resume) {
+            return next.with(STEPS, revision);
+        } else if (command instanceof Command.Patch patch) {
+            return next.with("version " + patch.version(), revision);
+        }
+        return command instanceof Command.Waive waive ? next.with("version " + waive.version(), revision) : next;
+    }
+
+    private Precedence with(String subject, long revision) {
         Map<String, Long> next = new TreeMap<>(revisions);
         next.put(subject, revision);
         if (next.size() > MAX_SUBJECTS) {

@@ -136,6 +136,25 @@ class OlderEntriesTest {
     }
 
     @Test
+    void aGuardsRowsFromBeforeTheUpgradeAreReplayedIfItsBaseWasEverPatched() {
+        String build = order(new Command.Patch("v1", null, Map.of("a", "b"), null), true)
+                .reply()
+                .path("build")
+                .asText();
+        state.apply(new Change.Loaded("v1", build, null));
+        order(PLAN, true);
+        state.apply(new Change.Step(revision(), BucketSet.ALL, "", true));
+        state.apply(new Change.Tick(START_S + 25));
+        state.apply(new Change.Upgrade());
+        state.apply(new Change.Fence("v1", build));
+
+        assertThat(order(new Command.Rollback(true), true).succeeded()).isTrue();
+
+        assertThat(newest().order().replayAfterS()).isEqualTo(START_S);
+        assertThat(newest().order().outdatesGuardAt(START_S + 20)).isTrue();
+    }
+
+    @Test
     void anEntryThatFailsHalfWayChangesNothing() {
         order(PLAN, true);
         Epoch before = newest();

@@ -9,7 +9,9 @@ import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.timeline.BucketSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +50,37 @@ class PrecedenceTest {
         rig.done(new Command.CreateToken("bo", Tokens.hash("second"), Grant.Role.READ, null));
 
         assertThat(rig.send(step)).extracting(Outcome::kind).containsExactly(Outcome.Kind.DONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "pause, patch v2, DONE",
+        "pause, resume, REFUSED",
+        "rollback, patch v2, DONE",
+        "rollback, pause, DONE",
+        "rollback, rollback, DONE",
+        "rollback, step, REFUSED",
+        "recompute, patch v3, DONE",
+        "recompute, patch v2, REFUSED",
+        "patch v2, recompute, REFUSED"
+    })
+    void aCommandThatStopsARampGivesWayOnlyToOneThatItWouldUndo(String first, String later, Outcome.Kind expected) {
+        Map<String, Command> commands = Map.of(
+                "pause", new Command.Pause(),
+                "resume", new Command.Resume(),
+                "step", STEP,
+                "rollback", new Command.Rollback(),
+                "recompute", new Command.Rollback(true),
+                "patch v2", new Command.Patch("v2", null, Map.of("scale", "2"), null),
+                "patch v3", new Command.Patch("v3", null, Map.of("scale", "2"), null));
+        rig.deployed("v3").done(Command.RampStart.of("v2", List.of(5.0, 50.0), 600, true));
+        Request heldUp = new Request("held up", "ana", commands.get(first), rig.status().revision());
+        rig.done(commands.get(later));
+
+        List<Outcome> replies = rig.send(heldUp);
+        rig.runUntil(() -> !replies.isEmpty());
+
+        assertThat(replies).extracting(Outcome::kind).containsExactly(expected);
     }
 
     @Test
