@@ -36,6 +36,9 @@ public record LedgerEntry(
     /** Adds adjustments after those. */
     private static final int ADJUSTMENTS_FORMAT = 3;
 
+    /** Its commits may count their events. */
+    private static final int COUNTS_FORMAT = 4;
+
     /** Without adjustments. */
     public LedgerEntry(
             long id,
@@ -54,7 +57,7 @@ public record LedgerEntry(
 
     public Bytes encode() {
         Encoder out = new Encoder(64 + commits.stream().mapToInt(Commit::bytes).sum());
-        int format = !adjustments.isEmpty()
+        int format = commits.stream().anyMatch(commit -> !commit.counts().isEmpty()) ? COUNTS_FORMAT : !adjustments.isEmpty()
                 ? ADJUSTMENTS_FORMAT
                 : reports.isEmpty() && root.isEmpty() ? FORMAT : SHARDED_FORMAT;
         out.putByte(format).putFixed(id).putBoolean(advance != null);
@@ -77,7 +80,7 @@ public record LedgerEntry(
     }
 
     public static LedgerEntry decode(Bytes bytes) {
-        int format = Math.max(FORMAT, Math.min(ADJUSTMENTS_FORMAT, new Decoder(bytes).getByte()));
+        int format = Math.max(FORMAT, Math.min(COUNTS_FORMAT, new Decoder(bytes).getByte()));
         boolean sharded = format >= SHARDED_FORMAT;
         Decoder in = new Decoder(bytes).expectFormat(format, "a ledger entry");
         long id = in.getFixed();

@@ -38,7 +38,7 @@ public final class LedgerState {
     /** The root of a sharded ledger also stores what its shards have reported. */
     private static final int ROOT_FORMAT = 4;
 
-    /** The formats of releases up to 0.3 are lower by this much. They lack the times of sealing. */
+    /** The formats of releases up to 0.3 are lower by this much. They lack the times of sealing, and counted events. */
     private static final int OLD_FORMATS = 2;
 
     /** Rows for one window, checked but not yet added. */
@@ -177,12 +177,20 @@ public final class LedgerState {
                 List<Checked> own = new ArrayList<>();
                 each.blocks().forEach(block -> divide(each.commit(), block, own));
                 own.forEach(share -> add(chunk, share));
+                count(each.commit(), cursors);
                 space.maintain();
             });
             shares.forEach(share -> add(chunk, share));
+            count(chunk, cursors);
             cursors.move(chunk.partition(), chunk.toS());
         }
         cursors.unstage(chunk.partition());
+    }
+
+    private void count(Commit chunk, LaneCursors cursors) {
+        if (!cursors.isRedone(chunk)) {
+            book.count(chunk);
+        }
     }
 
     /** Refuses the chunk's commit unless all its rows can be added, as the shares that it lists. */
@@ -366,7 +374,7 @@ public final class LedgerState {
         } else {
             archive.sealingTimes.read(in);
         }
-        book.read(frames).forEach((version, tickS) -> {
+        book.read(frames, old).forEach((version, tickS) -> {
             alarm.accept("found a malformed amendment of " + version + " at " + Instant.ofEpochSecond(tickS)
                     + " in its snapshot, and has the amendments from then on made again");
             book.redoFrom(version, tickS);

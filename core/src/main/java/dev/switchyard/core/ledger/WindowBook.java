@@ -24,11 +24,9 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -44,16 +42,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Every window that has rows: the live ones in tables and the sealed ones in the store. An empty window costs nothing. */
 final class WindowBook {
-    private static final int TRAFFIC_WINDOWS = 3;
-
     private final Settings settings;
     private final Progress progress;
     private final SealedHistory archive;
     private final Restoration restoration;
     private final RowSpace space;
+    private final Traffic traffic;
     private final TreeMap<Window, LiveWindow> live = new TreeMap<>();
-    /** Counts by bucket for the newest final smallest windows, by start. */
-    private final TreeMap<Long, long[]> traffic = new TreeMap<>();
 
     private long position;
 
@@ -63,6 +58,7 @@ final class WindowBook {
         this.progress = progress;
         this.archive = archive;
         this.restoration = restoration;
+        traffic = new Traffic(settings, progress);
     }
 
     void add(Window window, Commit commit, Share rows) {
@@ -156,7 +152,7 @@ final class WindowBook {
             boolean amended = each.reveal(seals ? Long.MAX_VALUE : committedS);
             boolean appears = each.position == 0 && each.hasRows();
             if (appears && each.window.sizeS() == settings.smallestS()) {
-                noteTraffic(each);
+                traffic.show(each.window.startS(), each.rows().countsByBucket());
             }
             if (amended || appears || seals) {
                 each.position = ++position;
@@ -175,18 +171,12 @@ final class WindowBook {
         return held.header(true, settings.sealsAtS(held.window), epoch);
     }
 
-    private void noteTraffic(LiveWindow window) {
-        traffic.put(window.window.startS(), window.rows().countsByBucket());
-        if (traffic.size() > TRAFFIC_WINDOWS) {
-            traffic.pollFirstEntry();
-        }
+    void count(Commit chunk) {
+        traffic.count(chunk);
     }
 
     long[] traffic() {
-        long[] sum = new long[Partitioner.BUCKETS];
-        long oldestS = progress.timeS() - settings.graceS() - (2L * TRAFFIC_WINDOWS + 1) * settings.smallestS();
-        traffic.tailMap(oldestS).values().forEach(counts -> Arrays.setAll(sum, bucket -> sum[bucket] + counts[bucket]));
-        return sum;
+        return traffic.byBucket();
     }
 
     void expireBefore(Window first) {
@@ -322,7 +312,7 @@ final class WindowBook {
     void write(Consumer<Bytes> frames) {
         Encoder out = new Encoder().putVarint(position).putVarint(live.size());
         archive.write(out);
-        out.putList(traffic.entrySet(), counts -> out.putVarint(counts.getKey()).putJson(counts.getValue()));
+        traffic.write(out);
         frames.accept(out.bytes());
         for (LiveWindow each : live.values()) {
             Encoder frame = new Encoder();
@@ -332,15 +322,13 @@ final class WindowBook {
     }
 
     /** Returns, by version, the first tick with a malformed amendment. */
-    Map<String, Long> read(Supplier<Bytes> frames) {
+    Map<String, Long> read(Supplier<Bytes> frames, boolean old) {
         Map<String, Long> malformedAtS = new TreeMap<>();
         Decoder in = new Decoder(frames.get());
         position = in.getVarint();
         int windows = in.getInt();
         archive.read(in);
-        for (int left = in.getInt(); left > 0; left--) {
-            traffic.put(in.getVarint(), in.getJson(long[].class));
-        }
+        traffic.read(in, old);
         for (int i = 0; i < windows; i++) {
             LiveWindow each = LiveWindow.read(
                     new Decoder(frames.get()),

@@ -13,6 +13,7 @@ import java.util.List;
  * @param fromS the tick before
  * @param attempt names the worker's run, since chunks of two runs must never mix
  * @param chunk counts from 0
+ * @param counts none from a job that adds each event once as it was sent, since its rows count them
  * @param checked whether a node has read all its rows; releases before 0.3 logged commits unread
  */
 public record Commit(
@@ -25,14 +26,19 @@ public record Commit(
         int chunk,
         boolean last,
         List<Block> blocks,
+        List<Counts> counts,
         boolean checked) {
     private static final int LAST = 1;
     private static final int CHECKED = 2;
+    private static final int COUNTED = 4;
 
     /** Rows of one smallest window. They also count in each larger window around it that the same version owns. */
     public record Block(long windowStartS, Bytes rows) {}
 
-    /** As a worker makes it. */
+    /** Encoded {@link EventCounts} of one smallest window. */
+    public record Counts(long windowStartS, Bytes events) {}
+
+    /** Unchecked, and with no counts. */
     public Commit(
             Lane lane,
             int partition,
@@ -43,11 +49,11 @@ public record Commit(
             int chunk,
             boolean last,
             List<Block> blocks) {
-        this(lane, partition, fromS, toS, build, attempt, chunk, last, blocks, false);
+        this(lane, partition, fromS, toS, build, attempt, chunk, last, blocks, List.of(), false);
     }
 
     public Commit asChecked() {
-        return new Commit(lane, partition, fromS, toS, build, attempt, chunk, last, blocks, true);
+        return new Commit(lane, partition, fromS, toS, build, attempt, chunk, last, blocks, counts, true);
     }
 
     /** Whether adding its rows to a table will succeed. */
@@ -58,8 +64,12 @@ public record Commit(
     public void write(Encoder out) {
         lane.write(out).putVarint(partition);
         out.putVarint(fromS).putVarint(toS).putString(build);
-        out.putFixed(attempt).putVarint(chunk).putByte((last ? LAST : 0) | (checked ? CHECKED : 0));
+        out.putFixed(attempt).putVarint(chunk);
+        out.putByte((last ? LAST : 0) | (checked ? CHECKED : 0) | (counts.isEmpty() ? 0 : COUNTED));
         out.putList(blocks, block -> out.putVarint(block.windowStartS).putBytes(block.rows));
+        if (!counts.isEmpty()) {
+            out.putList(counts, each -> out.putVarint(each.windowStartS).putBytes(each.events));
+        }
     }
 
     public static Commit read(Decoder in) {
@@ -72,6 +82,9 @@ public record Commit(
         int chunk = in.getInt();
         int flags = in.getByte();
         List<Block> blocks = in.getList(block -> new Block(block.getVarint(), block.getBytes()));
+        List<Counts> counts = (flags & COUNTED) == 0
+                ? List.of()
+                : in.getList(each -> new Counts(each.getVarint(), each.getBytes()));
         return new Commit(
                 lane,
                 partition,
@@ -82,11 +95,12 @@ public record Commit(
                 chunk,
                 (flags & LAST) != 0,
                 blocks,
+                counts,
                 (flags & CHECKED) != 0);
     }
 
     /** Roughly its encoded size. */
     public int bytes() {
-        return 128 + blocks.stream().mapToInt(block -> block.rows.length()).sum();
+        return 128 + blocks.stream().mapToInt(block -> block.rows.length()).sum() + counts.stream().mapToInt(each -> each.events.length()).sum();
     }
 }

@@ -1,6 +1,7 @@
 package dev.switchyard.core.worker;
 
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.EventCounts;
 import dev.switchyard.core.rows.RowCheck;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -49,6 +50,10 @@ public final class CommitCheck {
         for (Commit.Block block : chunk.blocks()) {
             require(canHold(chunk, block.windowStartS()), "it has rows of a window that takes none");
             RowCheck.requireWellFormed(block.rows());
+        }
+        for (Commit.Counts counts : chunk.counts()) {
+            require(canHold(chunk, counts.windowStartS()), "it counts events of a window that takes none");
+            EventCounts.forEach(counts.events(), (bucket, events) -> {});
         }
         tickS = chunk.toS();
         committedS = chunk.last() ? tickS : committedS;

@@ -1,6 +1,8 @@
 package dev.switchyard.core.worker;
 
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.EventCounts;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ final class CommitWriter {
     private final int chunkBytes;
     private final Consumer<Commit> out;
     private List<Commit.Block> blocks = new ArrayList<>();
+    private List<Commit.Counts> counts = new ArrayList<>();
     private Encoder rows = new Encoder();
     private long windowStartS;
     private int bytes;
@@ -40,6 +43,19 @@ final class CommitWriter {
         return rows;
     }
 
+    /** Ramps weigh buckets by what their owners count, so other runs' counts are left out. */
+    void count(long startS, EventCounts events) {
+        Bytes encoded = task.lane().shadow() || task.audit() != null ? Bytes.EMPTY : events.encode();
+        if (encoded.isEmpty()) {
+            return;
+        }
+        if (bytes + rows.size() >= chunkBytes) {
+            send(false);
+        }
+        counts.add(new Commit.Counts(startS, encoded));
+        bytes += encoded.length() + Long.BYTES;
+    }
+
     void finish() {
         send(true);
     }
@@ -54,7 +70,8 @@ final class CommitWriter {
 
     private void send(boolean last) {
         endBlock();
-        out.accept(new Commit(task.lane(), task.partition(), fromS, toS, build, task.attempt(), chunk++, last, blocks));
+        out.accept(new Commit(task.lane(), task.partition(), fromS, toS, build, task.attempt(), chunk++, last, blocks, counts, false));
+        counts = new ArrayList<>();
         blocks = new ArrayList<>();
         bytes = 0;
     }

@@ -101,10 +101,13 @@ final class ComputationPart {
         if (readsNames || view.readsMeters()) {
             chosen.prefetch(event, readsNames, view.readsMeters());
         }
+        char[] buckets = event.seriesNames().buckets();
         current = event;
         for (int i = 0; i < chosen.count(); i++) {
             event.moveTo(chosen.event(i));
-            meters.addTo(chosen.tally(i));
+            Tally tally = chosen.tally(i);
+            tally.events.add(buckets[event.series()]);
+            meters.addTo(tally);
             job.process(view, meters);
             meters.endEvent();
         }

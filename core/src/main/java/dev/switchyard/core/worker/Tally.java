@@ -1,6 +1,7 @@
 package dev.switchyard.core.worker;
 
 import dev.switchyard.core.block.Names;
+import dev.switchyard.core.rows.EventCounts;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.spill.RowFiles;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Tally {
     private static final int MOST_KEYS = 256;
     private static final int MOST_WAITING_BYTES = 32 * 1024;
+
+    final EventCounts events = new EventCounts();
 
     private final RowAllowance allowance;
     private final List<SpilledRows> spilled = new ArrayList<>();
@@ -130,6 +133,7 @@ final class Tally {
     }
 
     void writeTo(CommitWriter commit, long windowStartS) {
+        commit.count(windowStartS, events);
         spilled.forEach(rows -> rows.writeTo(commit, windowStartS));
         own.writeTo(() -> commit.row(windowStartS));
         mergeKeys();
