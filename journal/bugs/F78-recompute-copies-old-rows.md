@@ -11,4 +11,8 @@ gives the candidate the base's code is recognized without `--like`, so that old 
 
 **Cost.** Such a recompute needs the retained log.
 
+**No bug.** The review of the code, a model, noted that the upgrade's fence dates an old patch of the base to the upgrade, so that guarded windows which are open then need a replay. That
+date is the right one: release 0.3 took commits from a replaced build at any time (F21), and a guard's rows do not name their builds. The default retention keeps the log for that replay.
+`OlderEntriesTest.aGuardsRowsFromBeforeTheUpgradeAreReplayedIfItsBaseWasEverPatched` shows it.
+
 **Test.** `GuardingTest`: `aRecomputeDoesNotCopyWhatTheBasesOldBuildComputed` and `aPatchToTheBasesNewCodeIsNotUndoneByItsOldRows`.

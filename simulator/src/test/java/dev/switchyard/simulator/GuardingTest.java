@@ -187,6 +187,25 @@ class GuardingTest {
         assertThat(config().ramp().phase()).isEqualTo(Phase.COMPLETE);
     }
 
+    /** Alone, the candidate counts 2 for 1 and sums 11 for 1. The hour has a count of 4 and a sum of 400. */
+    @ParameterizedTest
+    @CsvSource({"25, COMPLETE", "10, ROLLED_BACK"})
+    void aBackfillsDifferenceIsAShareOfItsWholeRow(double tolerancePercent, Phase expected) {
+        completePlan(tolerancePercent);
+        script.until(7300);
+        Usage usual = script.event(5400, 1);
+        Usage rare =
+                new Usage(new Usage.Identity("acme", "calls", "edge", "rare-1"), usual.timeNanos(), BigDecimal.ONE);
+        script.simulation.client.send(List.of(rare), true, (same, verdict) -> {});
+        script.until(7330);
+
+        assertThat(script.ledger().adjustments().page(0, null, 10).adjustments())
+                .filteredOn(each -> each.version().equals("v1"))
+                .extracting(each -> each.sum().intValueExact())
+                .containsExactly(1);
+        assertThat(config().ramp().phase()).isEqualTo(expected);
+    }
+
     @Test
     void anHourThatIsPastTheToleranceIsRepairedWhenItCloses() {
         completePlan(10);

@@ -7,7 +7,6 @@ import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.Comparison;
-import dev.switchyard.core.ledger.reply.Differences;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
@@ -58,7 +57,7 @@ public final class BackfillStep {
     private final Map<Owned, Billing> billings = new LinkedHashMap<>();
     private final Map<Part, Map<Window, RowTable>> rows = new LinkedHashMap<>();
     private final long newestEpoch;
-    private @Nullable Breach breach;
+    private final List<Mismatch> mismatches = new ArrayList<>();
 
     /**
      * @param routing every epoch, up to the log time of these events' acceptance
@@ -198,9 +197,14 @@ public final class BackfillStep {
                 .toList();
     }
 
-    /** After {@link #finish}: a {@link Breach} if some owner's rows gave way to its base's, or else nothing. */
-    Bytes finding() {
-        return breach == null ? Bytes.EMPTY : Json.encode(breach);
+    /** After {@link #finish}: where some owner's rows gave way to its base's. */
+    List<Mismatch> mismatches() {
+        return mismatches;
+    }
+
+    /** What tells control of one of them. */
+    Bytes finding(Mismatch mismatch, Comparison found) {
+        return Json.encode(new Breach(mismatch.guard().number(), newestEpoch, found));
     }
 
     private List<AdjustmentBlock> adjustmentsOf(Owned owned, Billing billing) {
@@ -210,12 +214,11 @@ public final class BackfillStep {
             return AdjustmentBlock.backfilled(owned.window, billing.biller, own.encode());
         }
         RowTable base = rowsOf(owned, guard.base());
-        Comparison found =
-                Differences.between(owned.window, routing.at(owned.window.startS()), guard.base(), 0, own, base, 1);
-        if (found.forbidden() == 0) {
+        Mismatch compared = new Mismatch(owned.window, routing.at(owned.window.startS()), guard, own, base);
+        if (compared.alone().forbidden() == 0) {
             return AdjustmentBlock.backfilled(owned.window, billing.biller, own.encode());
         }
-        breach = new Breach(guard.number(), newestEpoch, found);
+        mismatches.add(compared);
         Predicate<String> exempt = guard.expectDiff()::contains;
         List<AdjustmentBlock> both =
                 new ArrayList<>(AdjustmentBlock.backfilled(owned.window, guard.base(), only(exempt.negate(), base)));

@@ -7,12 +7,14 @@ import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.EventRange;
+import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -43,6 +45,12 @@ public final class Backfiller {
 
         /** It may stop, and give the chunks so far, once their {@link Commit#bytes} are over the run's limit. */
         void compute(BackfillRun run, Consumer<List<Commit>> chunks, Runnable failed);
+
+        /**
+         * The window's adjusted totals so far, for the tenants and meters of those rows. Any that it leaves out count
+         * as 0, which makes a guard stricter.
+         */
+        void totals(Window window, Bytes rows, Consumer<Bytes> totals, Runnable failed);
 
         /** The answer is how the partition stands afterwards. */
         void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed);
@@ -196,8 +204,36 @@ public final class Backfiller {
         AdjustmentSlice.Basis basis = new AdjustmentSlice.Basis(
                 partition, share.from, share.through, share.range, standing.restatements(), step.builds());
         List<AdjustmentBlock> adjustments = step.finish();
-        offer(AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, step.finding(), limits.slice)
-                .iterator());
+        judge(
+                step,
+                step.mismatches().iterator(),
+                finding -> offer(AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, finding, limits.slice)
+                        .iterator()));
+    }
+
+    /** Finds the first mismatch that counts against the candidate, if any does. The base bills them all. */
+    private void judge(BackfillStep step, Iterator<Mismatch> left, Consumer<Bytes> finding) {
+        if (!left.hasNext()) {
+            finding.accept(Bytes.EMPTY);
+            return;
+        }
+        Mismatch mismatch = left.next();
+        if (mismatch.guard().tolerancePercent() == 0) {
+            finding.accept(step.finding(mismatch, mismatch.alone()));
+            return;
+        }
+        host.totals(
+                mismatch.window(),
+                mismatch.rows(),
+                totals -> {
+                    Comparison found = mismatch.onTopOf(totals);
+                    if (found.forbidden() > 0) {
+                        finding.accept(step.finding(mismatch, found));
+                    } else {
+                        judge(step, left, finding);
+                    }
+                },
+                this::fail);
     }
 
     private void offer(Iterator<AdjustmentSlice> slices) {

@@ -57,9 +57,11 @@ public record LedgerEntry(
 
     public Bytes encode() {
         Encoder out = new Encoder(64 + commits.stream().mapToInt(Commit::bytes).sum());
-        int format = commits.stream().anyMatch(commit -> !commit.counts().isEmpty()) ? COUNTS_FORMAT : !adjustments.isEmpty()
-                ? ADJUSTMENTS_FORMAT
-                : reports.isEmpty() && root.isEmpty() ? FORMAT : SHARDED_FORMAT;
+        int format = commits.stream().anyMatch(commit -> !commit.counts().isEmpty())
+                ? COUNTS_FORMAT
+                : !adjustments.isEmpty()
+                        ? ADJUSTMENTS_FORMAT
+                        : reports.isEmpty() && root.isEmpty() ? FORMAT : SHARDED_FORMAT;
         out.putByte(format).putFixed(id).putBoolean(advance != null);
         if (advance != null) {
             advance.write(out);

@@ -35,7 +35,8 @@ final class Traffic {
                 long[] sum = counted.computeIfAbsent(startS, absent -> new long[Partitioner.BUCKETS]);
                 // An owner of a larger window alone computes the same events as the smallest one's.
                 var owned = progress.routing().at(startS).buckets(chunk.lane());
-                EventCounts.forEach(counts.events(), (bucket, events) -> sum[bucket] += owned.contains(bucket) ? events : 0);
+                EventCounts.forEach(
+                        counts.events(), (bucket, events) -> sum[bucket] += owned.contains(bucket) ? events : 0);
             }
         }
     }

@@ -82,9 +82,8 @@ public record Commit(
         int chunk = in.getInt();
         int flags = in.getByte();
         List<Block> blocks = in.getList(block -> new Block(block.getVarint(), block.getBytes()));
-        List<Counts> counts = (flags & COUNTED) == 0
-                ? List.of()
-                : in.getList(each -> new Counts(each.getVarint(), each.getBytes()));
+        List<Counts> counts =
+                (flags & COUNTED) == 0 ? List.of() : in.getList(each -> new Counts(each.getVarint(), each.getBytes()));
         return new Commit(
                 lane,
                 partition,
@@ -101,6 +100,8 @@ public record Commit(
 
     /** Roughly its encoded size. */
     public int bytes() {
-        return 128 + blocks.stream().mapToInt(block -> block.rows.length()).sum() + counts.stream().mapToInt(each -> each.events.length()).sum();
+        return 128
+                + blocks.stream().mapToInt(block -> block.rows.length()).sum()
+                + counts.stream().mapToInt(each -> each.events.length()).sum();
     }
 }

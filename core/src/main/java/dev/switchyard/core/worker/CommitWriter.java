@@ -70,7 +70,18 @@ final class CommitWriter {
 
     private void send(boolean last) {
         endBlock();
-        out.accept(new Commit(task.lane(), task.partition(), fromS, toS, build, task.attempt(), chunk++, last, blocks, counts, false));
+        out.accept(new Commit(
+                task.lane(),
+                task.partition(),
+                fromS,
+                toS,
+                build,
+                task.attempt(),
+                chunk++,
+                last,
+                blocks,
+                counts,
+                false));
         counts = new ArrayList<>();
         blocks = new ArrayList<>();
         bytes = 0;

@@ -282,6 +282,11 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     @Override
+    public void totals(Window window, Bytes rows, Consumer<Bytes> totals, Runnable failed) {
+        throw new AssertionError("no window here has a guard");
+    }
+
+    @Override
     public void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed) {
         Encoder logged = new Encoder();
         slice.write(logged);

@@ -5,13 +5,16 @@ import dev.switchyard.core.feed.CommitLine.Subscriber;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Window;
 import dev.switchyard.server.runtime.LastingFailures;
 import dev.switchyard.server.runtime.Loop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -61,6 +64,11 @@ public final class CommitSender implements AutoCloseable {
     /** What the logs must keep beside what their cursors say. */
     public LogForMending forMending() {
         return forMending;
+    }
+
+    /** See {@link TotalsSoFar}. */
+    public CompletableFuture<Bytes> totalsSoFar(long smallestS, Window window, Bytes rows) {
+        return TotalsSoFar.read(ledger, smallestS, window, rows);
     }
 
     /** While it has none, workers must not be fed. */

@@ -12,6 +12,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Window;
 import dev.switchyard.server.runtime.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -151,6 +152,11 @@ final class BackfillFeeder implements Backfiller.Host {
     /** Apart from the lane's own report for this partition. */
     private int stuckKey() {
         return ~partition;
+    }
+
+    @Override
+    public void totals(Window window, Bytes rows, Consumer<Bytes> totals, Runnable failed) {
+        deliver(RECORD, node.sender().totalsSoFar(node.settings().smallestS(), window, rows), totals, failed);
     }
 
     @Override

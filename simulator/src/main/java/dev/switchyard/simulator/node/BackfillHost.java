@@ -8,6 +8,7 @@ import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.CommitCheck;
@@ -16,6 +17,7 @@ import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +121,23 @@ final class BackfillHost implements Backfiller.Host {
         } catch (BillingJob.Bug bug) {
             return null;
         }
+    }
+
+    /** Only the rows of a final window, and without their adjustments. */
+    @Override
+    public void totals(Window window, Bytes rows, Consumer<Bytes> totals, Runnable failed) {
+        RowReader first = new RowReader(rows);
+        first.next();
+        node.cluster.askLedger(
+                node.machine,
+                node.cluster.charter.settings().ledgerOf(first.bucket()),
+                LedgerReplica.Question.of(reads -> reads.window(window, null).blocks()),
+                blocks -> {
+                    Encoder all = new Encoder();
+                    blocks.forEach(all::putRaw);
+                    totals.accept(all.bytes());
+                },
+                failed);
     }
 
     @Override

@@ -11,8 +11,8 @@ import dev.switchyard.core.timeline.BucketSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that were held up on their way to control. */
@@ -74,7 +74,8 @@ class PrecedenceTest {
                 "patch v2", new Command.Patch("v2", null, Map.of("scale", "2"), null),
                 "patch v3", new Command.Patch("v3", null, Map.of("scale", "2"), null));
         rig.deployed("v3").done(Command.RampStart.of("v2", List.of(5.0, 50.0), 600, true));
-        Request heldUp = new Request("held up", "ana", commands.get(first), rig.status().revision());
+        Request heldUp =
+                new Request("held up", "ana", commands.get(first), rig.status().revision());
         rig.done(commands.get(later));
 
         List<Outcome> replies = rig.send(heldUp);
