@@ -47,6 +47,16 @@ public interface ReplicatedMachine {
      */
     void restore(@Nullable Path snapshot, long index) throws IOException;
 
+    /**
+     * Follows {@link #resume}, once it is known where the log ends. If no replica has the rest, other entries will get its
+     * indexes. So a machine that has kept anything of later ones starts again from its snapshot, without that.
+     *
+     * @return whether it did, and so must be resumed again
+     */
+    default boolean dropBeyond(long lastIndex) throws IOException {
+        return false;
+    }
+
     /** Whether the machine can run with damage in that file, and fail only what needs the damaged part. */
     default boolean bearsDamage(String fileName) {
         return false;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -24,7 +25,7 @@ final class MachineDriver {
     private volatile @Nullable ReplicatedMachine machine;
     private long toldTerm;
     private boolean broken;
-    private boolean idle;
+    private volatile boolean idle;
 
     private interface Call {
         void on(ReplicatedMachine machine) throws IOException;
@@ -103,6 +104,15 @@ final class MachineDriver {
         AtomicLong chosen = new AtomicLong(-1);
         call(target -> chosen.set(idle ? newestOf(bookmarks) : target.resume(bookmarks)));
         return chosen.get();
+    }
+
+    /** Returns whether the machine had to start again, and so must {@link #resume} again. */
+    boolean dropBeyond(long lastIndex) throws IOException {
+        AtomicBoolean dropped = new AtomicBoolean();
+        if (!idle) {
+            restore(target -> dropped.set(target.dropBeyond(lastIndex)));
+        }
+        return dropped.get();
     }
 
     private static long newestOf(List<Replica.Entry> bookmarks) {

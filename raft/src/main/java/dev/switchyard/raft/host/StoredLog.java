@@ -55,6 +55,9 @@ record StoredLog(
             long next = (last == null ? before : last.index()) + 1;
             // A log that was cut, or is older than the bookmark, must be filled by a leader from further back.
             if (usable.isEmpty() || usable.get(usable.size() - 1).last().equals(index.positionOf(chosen))) {
+                if (driver.dropBeyond(next - 1)) {
+                    continue;
+                }
                 StoredLog log = new StoredLog(
                         recent, archive, bookmarks, passed(snapshots.latest(), usable), index, new ReadOffsets());
                 folder.prepare(log.start());

@@ -230,6 +230,7 @@ class LastCopyTest {
         await(
                 "all say so",
                 () -> ABC.stream().allMatch(name -> hosts.status(name).lost()));
+        assertThat(ABC).allMatch(name -> hosts.machine(name).logEndedAt == -1, "is told that no entry is left");
 
         ABC.forEach(name -> hosts.machine(name).replica.declareCurrent());
         await(

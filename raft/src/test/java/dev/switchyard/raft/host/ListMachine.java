@@ -33,6 +33,7 @@ final class ListMachine implements ReplicatedMachine {
     private List<String> restored = List.of();
     final List<Bytes> hints = new CopyOnWriteArrayList<>();
     volatile int applied;
+    volatile long logEndedAt = Long.MAX_VALUE;
     volatile boolean leading;
     volatile boolean removed;
 
@@ -57,6 +58,14 @@ final class ListMachine implements ReplicatedMachine {
     @Override
     public boolean checksOnRead(String fileName) {
         return hindrances.checkedOnRead.contains(fileName);
+    }
+
+    /** It starts again once, as a machine does that has kept too much. */
+    @Override
+    public boolean dropBeyond(long lastIndex) {
+        boolean first = logEndedAt == Long.MAX_VALUE;
+        logEndedAt = lastIndex;
+        return first;
     }
 
     @Override

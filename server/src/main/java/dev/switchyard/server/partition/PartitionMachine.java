@@ -56,6 +56,8 @@ final class PartitionMachine implements ReplicatedMachine {
     private final Partitions.Shared node;
     private final Consumer<PartitionMachine> onClose;
     private @Nullable Open open;
+    private volatile @Nullable Path restoredFrom;
+    private volatile long restoredIndex;
     private boolean elected;
     private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
     private volatile @Nullable Leadership leadership;
@@ -102,6 +104,23 @@ final class PartitionMachine implements ReplicatedMachine {
     /** The slow part runs on the log's own thread, since other partitions share the loop. */
     @Override
     public void restore(@Nullable Path snapshot, long index) throws IOException {
+        restore(snapshot, index, Long.MAX_VALUE);
+    }
+
+    @Override
+    public boolean dropBeyond(long lastIndex) throws IOException {
+        boolean beyond = CompletableFuture.supplyAsync(
+                        () -> Objects.requireNonNull(open).identities.covers(lastIndex + 1), loop)
+                .join();
+        if (beyond) {
+            restore(restoredFrom, restoredIndex, lastIndex);
+        }
+        return beyond;
+    }
+
+    private void restore(@Nullable Path snapshot, long index, long lastIndex) throws IOException {
+        restoredFrom = snapshot;
+        restoredIndex = index;
         loop.await(this::shut);
         Checkpoint from = snapshot == null
                 ? Checkpoint.START
@@ -113,7 +132,7 @@ final class PartitionMachine implements ReplicatedMachine {
                 node.background(),
                 node.syncer(),
                 damage -> damaged(open, damage));
-        DiskIdentityStore store = DiskIdentityStore.open(folder, snapshot, index, host);
+        DiskIdentityStore store = DiskIdentityStore.open(folder, snapshot, index, lastIndex, host);
         counts = IdentityCounts.of(store);
         loop.await(() -> open = new Open(
                 new PartitionState(

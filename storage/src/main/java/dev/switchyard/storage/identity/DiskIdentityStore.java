@@ -116,10 +116,18 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
      */
     public static DiskIdentityStore open(Path folder, @Nullable Path snapshot, long snapshotIndex, Host host)
             throws IOException {
+        return open(folder, snapshot, snapshotIndex, Long.MAX_VALUE, host);
+    }
+
+    /** For a log that has lost its entries after {@code lastIndex}. Other events may get their indexes. */
+    public static DiskIdentityStore open(
+            Path folder, @Nullable Path snapshot, long snapshotIndex, long lastIndex, Host host) throws IOException {
         Files.createDirectories(folder);
         try {
             return new DiskIdentityStore(
-                    folder, Recovered.from(folder, snapshot, snapshotIndex, host.settings.latenessS()), host);
+                    folder,
+                    Recovered.from(folder, snapshot, snapshotIndex, lastIndex, host.settings.latenessS()),
+                    host);
         } catch (DamagedFileException e) {
             throw new IOException("the snapshot " + snapshot + " is damaged: " + e.getMessage(), e);
         } catch (UncheckedIOException e) {

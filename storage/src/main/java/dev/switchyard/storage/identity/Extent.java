@@ -116,6 +116,19 @@ record Extent(
                 upgradedAtS);
     }
 
+    /** Without what it says of later log indexes. If those were forgotten, the log must give all of them again. */
+    Extent through(long logIndex) {
+        return forgottenThrough > logIndex
+                ? WHOLE
+                : new Extent(
+                        forgottenThrough,
+                        segments,
+                        forgottenThroughS,
+                        Math.min(onDiskThrough, logIndex),
+                        rememberedSinceS,
+                        upgradedAtS);
+    }
+
     Extent forSnapshot(long logIndex, long count) {
         long forgotten = Math.min(forgottenThrough, logIndex);
         return new Extent(forgotten, count, forgottenThroughS, onDiskThrough, rememberedSinceS, upgradedAtS);

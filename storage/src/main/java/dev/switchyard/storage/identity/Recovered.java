@@ -46,15 +46,23 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
         }
     }
 
-    /** Leaves the folder with exactly the files of the result. It checks headers, and the blocks of the newest files. */
-    static Recovered from(Path folder, @Nullable Path snapshot, long snapshotIndex, long latenessS) throws IOException {
+    /**
+     * Leaves the folder with exactly the files of the result. It checks headers, and the blocks of the newest files.
+     *
+     * @param lastIndex the folder's files are not believed beyond this log index
+     */
+    static Recovered from(Path folder, @Nullable Path snapshot, long snapshotIndex, long lastIndex, long latenessS)
+            throws IOException {
         Extent promised = snapshot == null ? Extent.WHOLE : Extent.read(snapshot);
         List<Generation> shared = snapshot == null ? List.of() : generations(snapshot, true);
         if (shared.stream().mapToInt(each -> each.parts.size()).sum() != promised.segments()) {
             throw new DamageException("the snapshot " + snapshot + " has missing or damaged identity files");
         }
-        Extent extent = newer(promised, cachedExtent(folder), snapshotIndex, latenessS);
-        List<Generation> chain = chain(shared, generations(folder, false), extent.forgottenThrough(), snapshotIndex);
+        Extent extent = newer(promised, cachedExtent(folder).through(lastIndex), snapshotIndex, latenessS);
+        List<Generation> cached = generations(folder, false).stream()
+                .filter(each -> each.end().index() <= lastIndex)
+                .toList();
+        List<Generation> chain = chain(shared, cached, extent.forgottenThrough(), snapshotIndex);
         List<TagFile> tags = new ArrayList<>(readable(folder, TagFile.FILE_PREFIX, TagFile::open));
         if (snapshot != null) {
             tags.addAll(readable(snapshot, TagFile.FILE_PREFIX, TagFile::open));
@@ -62,7 +70,9 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
         extent.write(folder);
         List<Segment> segments = gather(chain, folder);
         List<Volume> volumes = StoredVolumes.match(segments, tags, folder);
-        long chained = chain.isEmpty() ? -1 : chain.get(chain.size() - 1).end().index();
+        long chained = chain.isEmpty()
+                ? -1
+                : Math.min(lastIndex, chain.get(chain.size() - 1).end().index());
         return new Recovered(volumes, extent, Math.max(chained, Math.max(snapshotIndex, extent.forgottenThrough())));
     }
 

@@ -158,6 +158,32 @@ class LongMemoryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatALogHasLostIsDroppedSoThatOtherEventsCanHaveItsIndexes(boolean someForgotten) throws IOException {
+        allowance = someForgotten ? Model.LATENESS_ONLY : Allowance.UNLIMITED;
+        Model.Entry kept;
+        Model.Entry lost;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            kept = fill(store, 3, 100);
+            lost = fill(store, 12, 100);
+        }
+        allowance = Allowance.UNLIMITED;
+        var other = new Model.Entry(
+                kept.index() + 1, new Model(77).append(100, true, 5).ids(), 3, 3, true, 9);
+        var host = Model.host(() -> allowance, Runnable::run);
+        try (DiskIdentityStore store = DiskIdentityStore.open(root.resolve("a"), null, -1, kept.index(), host)) {
+            store.load(Runnable::run);
+            model.log.subList(0, 3).forEach(entry -> Model.apply(entry, store));
+            Model.apply(other, store);
+        }
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            assertThat(Model.count(store, other.ids(), other.timeS())).isEqualTo(100);
+            assertThat(Model.count(store, kept.ids(), kept.timeS())).isEqualTo(100);
+            assertThat(Model.count(store, lost.ids(), lost.timeS())).isZero();
+        }
+    }
+
     private static Allowance sweeping(int volumes) {
         return new Allowance(Allowance.FOR_EVER_S, Long.MAX_VALUE, Long.MIN_VALUE, volumes);
     }
