@@ -33,7 +33,7 @@ the ledger's thread for every row.
 
 **A wrong first design.** The cursor was a log index. After `declare-current` on an older copy, a log gives out the same indexes
 again, and the root would have dropped new backfills as repeats. It is now the log time and a count. This was found by
-reading, and no test does it.
+reading, and [tried later](bugs/N-old-log-takes-events-too-soon.md).
 
 ## Restating
 

@@ -13,7 +13,7 @@ and 60 minutes in Kolkata, and for 40,000 tenants with four meters it has 119 mi
 
 A restated maximum replaces the one of its own window and no other, so the node reads such a window by itself. All other
 adjustments can be added at any point. The command takes 256 buckets at a time through the whole period, and halves the range when its
-table passes a share of the heap. One bucket cannot be halved, so one tenant's distinct members must fit.
+table passes a share of the heap. One bucket cannot be halved, so it is [merged on disk](bugs/K21-export-of-one-large-tenant.md).
 
 744 restored hours of 40,000 tenants (`ledger-reads/MonthOfHours.java`), with `-Xmx256m`. The cluster ran on the same
 32 cores, which other work kept busy. One run each, so only the CPU times compare well.

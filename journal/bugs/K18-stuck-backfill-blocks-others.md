@@ -8,6 +8,10 @@
 
 **Fix.** The read names its bucket. If the backfills are not recorded within 300 ms, the leader reads the waiting entries, once each, and lets the read go on if none has that bucket.
 
-**What is left.** The log's later backfills still wait behind the stuck one, and so do their tenants' sealed reads, exports and `sink postgres --once`.
+`export --tenant` asks in the same way.
 
-**Test.** `BackfillTest` reads other tenants' invoices while a backfill is stuck.
+**What is left.** The log's later backfills still wait behind the stuck one, and so do their tenants' sealed reads, exports of all tenants and `sink postgres --once`.
+One cursor says which of a log's backfills are recorded, and both restating and trimming rest on it. Two ways past the event were worked through, and neither was built.
+Listing it as a stale backfill fails, since those are computed again with all others of their window, which the log may no longer hold. Giving the cursor holes changes the ledger's rule for repeats, every replay's scope and the log's record of what it must keep.
+
+**Test.** `BackfillTest` reads other tenants' invoices while a backfill is stuck. For what is left, `system-tests/known-issues/stuck_backfill_holds_later_ones.py` is expected to fail.

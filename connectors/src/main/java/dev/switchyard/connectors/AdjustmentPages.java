@@ -17,10 +17,10 @@ public final class AdjustmentPages {
 
     private AdjustmentPages() {}
 
-    /** Waits until every event that was backfilled before this call is in the adjustments. Returns whether it is. */
-    public static boolean awaitBackfills(ClusterApi api, Duration wait) {
+    /** Waits until every event that was backfilled before this call is in the adjustments. Returns whether it is. A null tenant means all. */
+    public static boolean awaitBackfills(ClusterApi api, @Nullable String tenant, Duration wait) {
         long deadlineNs = System.nanoTime() + Math.max(wait.toNanos(), LEAST_PATIENCE.toNanos());
-        while (api.logsBehindWithBackfills() > 0) {
+        while (api.logsBehindWithBackfills(tenant) > 0) {
             if (System.nanoTime() - deadlineNs >= 0) {
                 return false;
             }

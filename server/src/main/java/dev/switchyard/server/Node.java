@@ -165,7 +165,8 @@ public final class Node implements AutoCloseable {
                 config.data(), config.charter(), readers, ledger, keep(new LedgerMemory(budget)), peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
         audits.serve(peerPort, partitions);
-        keep(new BackfillMender(settings, control, ledger, caller, readers.bulk(), () -> partitions.leads(0)));
+        keep(new BackfillMender(
+                settings, control, ledger, caller, readers.bulk(), failures, () -> partitions.leads(0)));
         control.onChange(ledgerService::timelineChanged);
         control.onChange(partitions::timelineChanged);
 

@@ -200,6 +200,7 @@ class BackfillTest {
             assertThat(biller.invoice("bystander-" + other, Window.containing(10, LONG_AGO.getEpochSecond())))
                     .isEqualTo(" / ");
         }
+        assertThat(exportOf("orphan", "0s").exits(0).stdout()).contains("\"orphan\",\"calls\",1,3000,");
         CLUSTER.done("deploy", "v3");
         CLUSTER.done("patch", "v2", "--like", "v3");
 

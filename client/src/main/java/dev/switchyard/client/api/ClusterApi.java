@@ -140,7 +140,12 @@ public final class ClusterApi {
 
     /** How many logs hold backfilled events that are not adjustments yet, after waiting a moment for them. */
     public int logsBehindWithBackfills() {
-        return get("/v1/adjustments/backlog", JsonNode.class)
+        return logsBehindWithBackfills(null);
+    }
+
+    /** Likewise for those that may be one tenant's. A null tenant means all. */
+    public int logsBehindWithBackfills(@Nullable String tenant) {
+        return get("/v1/adjustments/backlog" + (tenant == null ? "" : "?tenant=" + escape(tenant)), JsonNode.class)
                 .required("logs_behind")
                 .asInt();
     }

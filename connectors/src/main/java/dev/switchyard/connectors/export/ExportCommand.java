@@ -155,7 +155,7 @@ public final class ExportCommand implements Subcommand {
     }
 
     private Restating awaitCorrections(Reads reads, Period chosen) throws InterruptedException {
-        if (!AdjustmentPages.awaitBackfills(reads.api(), wait)) {
+        if (!AdjustmentPages.awaitBackfills(reads.api(), tenant, wait)) {
             throw Failure.refused("nothing was exported. Some " + AdjustmentPages.BACKLOG + "; if none is, use --wait");
         }
         return Restating.now(reads.api(), chosen.from(), chosen.to()).awaitFinished(wait);

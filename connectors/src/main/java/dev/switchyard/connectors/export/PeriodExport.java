@@ -3,23 +3,27 @@ package dev.switchyard.connectors.export;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.Line;
+import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.SortedRows;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One row for each tenant, meter and dimensions over a period, adjustments included. It merges a range of buckets at a
- * time, and halves a range whose rows do not fit, so its memory does not grow with the number of tenants.
+ * time, and halves a range whose rows do not fit, so its memory does not grow with the number of tenants. One bucket that does not fit is merged on disk.
  */
 final class PeriodExport implements Export {
     private static final int RANGES_AT_ONCE = 4;
@@ -58,7 +62,8 @@ final class PeriodExport implements Export {
                 threads.shutdownNow();
             }
         } else {
-            write(out, Objects.requireNonNull(merge("tenant=" + ClusterApi.escape(tenant), false)));
+            String query = "tenant=" + ClusterApi.escape(tenant);
+            write(out, query, merge(query));
         }
         return new Summary(spans.stream().mapToLong(Span::windows).sum(), rows, 0);
     }
@@ -70,64 +75,89 @@ final class PeriodExport implements Export {
             if (next < Partitioner.BUCKETS && ahead.size() < RANGES_AT_ONCE) {
                 int from = next;
                 int to = from + width;
-                ahead.add(CompletableFuture.supplyAsync(
-                        () -> new Range(from, to, merge("buckets=" + from + "-" + (to - 1), to - from > 1)), threads));
+                ahead.add(CompletableFuture.supplyAsync(() -> new Range(from, to, merge(buckets(from, to))), threads));
                 next = to;
                 continue;
             }
             Range range = Reads.result(ahead.remove());
-            if (range.merged() == null) {
+            if (range.merged() == null && range.to() - range.from() > 1) {
                 ahead.clear();
                 next = range.from();
                 width /= 2;
             } else {
-                write(out, range.merged());
+                write(out, buckets(range.from(), range.to()), range.merged());
             }
         }
     }
 
-    /** Null if the rows do not fit, and can be divided. */
-    private @Nullable RowTable merge(String query, boolean divisible) {
+    private static String buckets(int from, int to) {
+        return "buckets=" + from + "-" + (to - 1);
+    }
+
+    /** Null if the rows do not fit. */
+    private @Nullable RowTable merge(String query) {
         RowTable table = new RowTable();
-        for (Span span : spans) {
-            for (Span part : span.parts(WINDOWS_A_REQUEST)) {
-                if (!add(part, query, divisible, table)) {
+        try {
+            for (Span part : parts()) {
+                table.addAll(Bytes.of(reads.api().getBytes(path(part, query) + "&most_bytes=" + BYTES_A_RANGE / 2)));
+                if (table.memoryBytes() > BYTES_A_RANGE) {
                     return null;
                 }
             }
-        }
-        return table;
-    }
-
-    /** Returns whether the rows fit. One bucket or tenant with too many adjustments is read in shorter spans. */
-    private boolean add(Span part, String query, boolean divisible, RowTable table) {
-        String path = ClusterApi.path(part.window(0)) + "/adjusted-rows?windows=" + part.windows() + "&" + query
-                + (reads.allowIncomplete() ? "&incomplete=true" : "")
-                + (divisible ? "&most_bytes=" + BYTES_A_RANGE / 2 : "");
-        try {
-            table.addAll(Bytes.of(reads.api().getBytes(path)));
-            return !divisible || table.memoryBytes() <= BYTES_A_RANGE;
+            return table;
         } catch (ApiException e) {
-            if (e.status() != TOO_LARGE || (!divisible && part.windows() == 1)) {
+            if (e.status() != TOO_LARGE) {
                 throw e;
             }
+            return null;
         }
-        if (divisible) {
-            return false;
-        }
-        for (Span half : part.parts((int) (part.windows() + 1) / 2)) {
-            add(half, query, false, table);
-        }
-        return true;
     }
 
-    private void write(Writer out, RowTable merged) {
+    private List<Span> parts() {
+        List<Span> parts = new ArrayList<>();
+        spans.forEach(span -> span.parts(WINDOWS_A_REQUEST).forEach(parts::add));
+        return parts;
+    }
+
+    private String path(Span part, String query) {
+        return ClusterApi.path(part.window(0)) + "/adjusted-rows?windows=" + part.windows() + "&" + query
+                + (reads.allowIncomplete() ? "&incomplete=true" : "");
+    }
+
+    /** @param merged null if the query's rows did not fit */
+    private void write(Writer out, String query, @Nullable RowTable merged) {
         String shared = format.periodPart(
                 spans.get(0).from(), spans.get(spans.size() - 1).to());
-        SortedRows sorted = new SortedRows(List.of(merged.encode()));
-        sorted.fold(0, sorted.size(), row -> {
+        Consumer<Row> line = row -> {
             Export.write(out, shared + format.sumPart(Line.of(row)));
             rows++;
-        });
+        };
+        if (merged != null) {
+            SortedRows sorted = new SortedRows(List.of(merged.encode()));
+            sorted.fold(0, sorted.size(), line);
+            return;
+        }
+        try (SumOnDisk sum = new SumOnDisk()) {
+            for (Span part : parts()) {
+                add(part, query, sum);
+            }
+            sum.fold(line);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A span with too many adjustments is read in shorter ones. */
+    private void add(Span part, String query, SumOnDisk sum) throws IOException {
+        try {
+            sum.add(reads.api(), path(part, query));
+        } catch (ApiException e) {
+            if (e.status() != TOO_LARGE || part.windows() == 1) {
+                throw e;
+            }
+            for (Span half : part.parts((int) (part.windows() + 1) / 2)) {
+                add(half, query, sum);
+            }
+        }
     }
 }

@@ -96,7 +96,7 @@ final class PostgresSink {
             Copier copier = new Copier(api, schema, connections, threads);
             for (ClusterFacts now = first; now.clusterId().equals(extent.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
-                boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, Duration.ZERO);
+                boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, null, Duration.ZERO);
                 History before = extent.history();
                 extent = extent();
                 if (!extent.clusterId().equals(now.clusterId())) {

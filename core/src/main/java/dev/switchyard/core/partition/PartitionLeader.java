@@ -56,6 +56,12 @@ public final class PartitionLeader {
     private final BatchTimer timer = new BatchTimer();
     private final BufferUse buffers = new BufferUse();
 
+    /**
+     * Whether the last ticks were only the first of those that the log lacks. If it has gone on from an old copy, the ledger
+     * is past that time, and would pass over whatever was accepted at it.
+     */
+    private boolean catchingUp;
+
     private long timeS;
     private long epoch;
     private long trimS;
@@ -99,7 +105,7 @@ public final class PartitionLeader {
             reply.accept(Verdicts.of(Outcome.NOT_LEADER));
         } else if (run.length() > EventFormat.MAX_RUN_BYTES) {
             reply.accept(Verdicts.of(Outcome.MALFORMED));
-        } else if (inFlightBytes > MAX_UNAPPLIED_BYTES || inFlight.size() >= MAX_UNAPPLIED_BATCHES) {
+        } else if (catchingUp || inFlightBytes > MAX_UNAPPLIED_BYTES || inFlight.size() >= MAX_UNAPPLIED_BATCHES) {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
             if (admission.mostBytes() + 3L * run.length() > MAX_BATCH_BYTES) {
@@ -154,6 +160,7 @@ public final class PartitionLeader {
                 timer.waited(cadence, nowMs);
             }
             append(admission, ticks ? timeline.after(timeS, epoch) : null, nowMs);
+            catchingUp = ticks ? timeline.timeS() > timeS : catchingUp;
             dueMs = Long.MAX_VALUE;
         }
         return Math.min(dueMs, nowMs + ANSWER_WITHIN_MS / 4);

@@ -262,6 +262,30 @@ class AdmissionTest {
         return new WeakReference<>(run.array());
     }
 
+    @Test
+    void aLogThatIsHoursBehindTakesNoEventUntilItHasEveryTick() {
+        Timeline later = timeline;
+        while (later.timeS() < NOW_S + 10_000) {
+            later = later.withTick(later.timeS() + 1);
+        }
+        Bytes old = at(EventFormat.nanos(NOW_S - 86_400, 0));
+        List<Verdicts> replies = new ArrayList<>();
+
+        for (long nowMs = 1; state.timeS() < later.timeS(); nowMs++) {
+            leader.poll(later, Cadence.of(0), nowMs);
+            leader.backfill(old, later.timeS() * 1000, nowMs, replies::add);
+            state.apply(state.index() + 1, unapplied.entries.remove());
+        }
+        leader.poll(later, Cadence.of(0), 100);
+        state.apply(state.index() + 1, unapplied.entries.remove());
+
+        assertThat(Backfill.timeOfSerialS(state.unrecordedBackfills().firstKey()))
+                .isEqualTo(later.timeS());
+        assertThat(replies)
+                .extracting(Verdicts::outcome)
+                .containsExactly(Verdicts.Outcome.OVERLOADED, Verdicts.Outcome.OVERLOADED, Verdicts.Outcome.JUDGED);
+    }
+
     private static Bytes at(long... timesNanos) {
         return RandomEvents.encode(Arrays.stream(timesNanos)
                 .mapToObj(time -> new Sample("t", "m", "s", "i" + time, time, null, ""))

@@ -32,7 +32,7 @@ public final class BackfillMender implements AutoCloseable {
     private static final long REST_MS = 10_000;
     private static final String TASK = "restate the backfills of a recomputed window, which invoices wait for";
 
-    private final LastingFailures failures = new LastingFailures(Loop::nowMs);
+    private final LastingFailures failures;
     private final Restatement.Services node;
     private final BooleanSupplier isOnDuty;
     private final ScheduledExecutorService thread =
@@ -47,7 +47,9 @@ public final class BackfillMender implements AutoCloseable {
             RemoteLedger ledger,
             GroupCaller caller,
             Executor pool,
+            LastingFailures failures,
             BooleanSupplier isOnDuty) {
+        this.failures = failures;
         node = Restatement.Services.of(settings, link, ledger, caller, pool);
         this.isOnDuty = isOnDuty;
         thread.scheduleWithFixedDelay(this::look, LOOK_EVERY_MS, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);

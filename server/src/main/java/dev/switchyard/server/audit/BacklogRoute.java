@@ -14,9 +14,13 @@ public final class BacklogRoute {
     private BacklogRoute() {}
 
     public static Route of(RemoteLedger ledger, GroupCaller caller, Executor pool) {
-        return Route.get(
-                "/v1/adjustments/backlog",
-                Access.READ,
-                request -> ledger.backlog().logsBehind().thenApply(behind -> Response.json(new Backlog(behind))));
+        return Route.get("/v1/adjustments/backlog", Access.READ, request -> {
+                    String tenant = request.visibleTenant();
+                    return (tenant == null
+                                    ? ledger.backlog().logsBehind()
+                                    : ledger.backlog().logsBehind(tenant))
+                            .thenApply(behind -> Response.json(new Backlog(behind)));
+                })
+                .withQuery("tenant");
     }
 }

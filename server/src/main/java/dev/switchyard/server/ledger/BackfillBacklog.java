@@ -36,7 +36,7 @@ public final class BackfillBacklog {
     }
 
     /** Of those that can hold the tenant's events. */
-    CompletableFuture<Integer> logsBehind(String tenant) {
+    public CompletableFuture<Integer> logsBehind(String tenant) {
         return adjustments
                 .cut()
                 .thenCompose(cut -> behind(
