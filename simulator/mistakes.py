@@ -235,7 +235,7 @@ MISTAKES = {
         ("BackfillStep", "deployed.contains(wanted) ? wanted : baseOf(all, deployed)", "baseOf(all, deployed)"),
     ],
     "a guarded window's backfill is not compared": [
-        ("BackfillStep", "if (found.forbidden() == 0)", "if (true)"),
+        ("BackfillStep", "if (compared.alone().forbidden() == 0)", "if (true)"),
     ],
     "a log that splits off lacks its parent's newest identities": [
         ("PartitionState", "} else if (reader.routing().logs(settings) > logs) { closeGeneration(index);", "} else {"),

@@ -35,14 +35,28 @@ class LargeGuardedWindowTest {
     public static final class DoublesAllButCalls implements Job {
         @Override
         public void process(Event event, Meters meters) {
-            meters.add(event.meter().equals("calls") ? event.value() : event.value().multiply(BigDecimal.valueOf(2)));
+            meters.add(
+                    event.meter().equals("calls")
+                            ? event.value()
+                            : event.value().multiply(BigDecimal.valueOf(2)));
         }
     }
 
     @Test
     void allowedDifferencesSealAndOneLateRowThatIsNotAllowedIsRepaired() {
         CLUSTER.done("deploy", "v2", "--jar", CLUSTER.jar(DoublesAllButCalls.class));
-        CLUSTER.done("ramp", "start", "v2", "--steps", "99.99,100", "--by", "buckets", "--last", "idle", "--expect-diff", "bytes");
+        CLUSTER.done(
+                "ramp",
+                "start",
+                "v2",
+                "--steps",
+                "99.99,100",
+                "--by",
+                "buckets",
+                "--last",
+                "idle",
+                "--expect-diff",
+                "bytes");
         bills.awaitUnderTraffic("the step", () -> CLUSTER.status().ramp().percent() > 0, "calls");
         bills.user().awaitLogTime(CLUSTER.status().ramp().steps().get(0).at());
 
