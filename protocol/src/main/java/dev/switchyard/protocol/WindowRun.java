@@ -2,6 +2,7 @@ package dev.switchyard.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The consecutive windows of one size that fill {@code [fromS, toS)}. */
 public record WindowRun(long sizeS, long fromS, long toS) {
@@ -27,6 +28,22 @@ public record WindowRun(long sizeS, long fromS, long toS) {
             }
         }
         return List.of(new WindowRun(sizesS.get(0), fromS, toS));
+    }
+
+    /** The same time, with windows of the next smaller size in place of these. One of the smallest size stays. */
+    public static List<WindowRun> divide(List<WindowRun> runs, Set<Window> windows, List<Long> sizesS) {
+        List<WindowRun> tiles = new ArrayList<>();
+        for (WindowRun run : runs) {
+            long smallerS = sizesS.get(Math.max(0, sizesS.indexOf(run.sizeS) - 1));
+            for (long index = 0; index < run.count(); index++) {
+                Window window = run.window(index);
+                long sizeS = windows.contains(window) ? smallerS : run.sizeS;
+                boolean continues = !tiles.isEmpty() && tiles.get(tiles.size() - 1).sizeS == sizeS;
+                long fromS = continues ? tiles.remove(tiles.size() - 1).fromS : window.startS();
+                tiles.add(new WindowRun(sizeS, fromS, window.endS()));
+            }
+        }
+        return tiles;
     }
 
     public static WindowRun of(Window only) {

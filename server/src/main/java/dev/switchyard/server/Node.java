@@ -154,6 +154,7 @@ public final class Node implements AutoCloseable {
                 warmUp,
                 workers,
                 sender,
+                ledger,
                 failures,
                 budget));
         // Until control has been heard, the retention may be an older and shorter one.

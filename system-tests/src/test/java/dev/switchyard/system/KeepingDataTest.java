@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,11 +64,45 @@ class KeepingDataTest {
             assertThat(fresh.done("retention").path("windows_s"))
                     .as("kept for ever, as they were")
                     .isEmpty();
+            assertThat(fresh.done("retention").path("log_s").asLong()).isEqualTo(40 * 86_400);
+            assertThat(fresh.done("retention").path("remember_s").asLong()).isEqualTo(7 * 86_400);
             whatWasNotSavedIsNeverFinal(user);
             theOutageIsExportedOnlyOnRequest(fresh);
             newWindowsFollowInTheFeed(
                     user, Instant.parse(restored.get("complete_from").asText()));
             assertThat(fresh.run("backup", file).exits(1).stderr()).contains("another cluster");
+        }
+    }
+
+    @Test
+    void whatWasHeldDuringAPlannedMoveCanBeBackfilledAndNothingCountsTwice() throws IOException {
+        file = folder.resolve("history.backup");
+        Window counted;
+        try (TestCluster old = TestCluster.of(3, settings(1)).start()) {
+            HttpUser user = new HttpUser(old.api());
+            counted = Window.containing(2, user.sendNow("first", TENANTS));
+            user.awaitSealed(Window.containing(4, counted.endS()));
+            TestCluster.await(
+                    "nothing is unsealed",
+                    () -> old.done("backup", file).get("unsealed").asInt() == 0);
+        }
+        Path held = folder.resolve("held.json");
+        Json.MAPPER.writeValue(
+                held.toFile(),
+                List.of(
+                        HttpUser.events("held", TENANTS, Instant.ofEpochSecond(counted.endS())),
+                        HttpUser.events("first", TENANTS, Instant.ofEpochSecond(counted.startS()))));
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(settings(1)).start()) {
+            fresh.done("restore", file, "--nothing-lost");
+            JsonNode sent =
+                    fresh.run("send", held, "--backfill", "--json").exits(1).json();
+
+            assertThat(sent.get("adjusted").asInt()).isEqualTo(TENANTS);
+            assertThat(sent.get("refused").asInt()).isEqualTo(TENANTS);
+            JsonNode usage = new HttpUser(fresh.api())
+                    .get(HttpUser.usagePath("tenant-7", 2, counted.startS(), counted.endS() + 2));
+            assertThat(usage.at("/adjusted_totals/0/count").asInt()).isEqualTo(2);
         }
     }
 
@@ -115,6 +151,7 @@ class KeepingDataTest {
                         .filter(bucket -> bucket.matches("[12]\\d{3}"))
                         .toList());
         feed = user.get("/v1/changes");
+        old.done("retention", "--log", "40d", "--remember", "7d");
         lostS = user.sendNow("lost", TENANTS);
         JsonNode backup = old.done("backup", file);
         assertThat(List.of(backup.get("windows").asInt(), backup.get("fetched").asInt()))
@@ -177,8 +214,8 @@ class KeepingDataTest {
             var done = fresh.run("export", "--from", from, "--to", to, shape, "--allow-incomplete", "--wait=30s")
                     .exits(0);
             assertThat(done.stdout()).contains("tenant-7");
-            assertThat(done.stderr())
-                    .contains("incomplete window", Window.containing(4, lostS).toString());
+            Window last = Window.containing(shape.equals("--window=4s") ? 4 : 2, to.getEpochSecond() - 1);
+            assertThat(done.stderr()).contains("incomplete window", "the last " + last);
         }
     }
 

@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateNotYetValidException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,7 +31,12 @@ public final class NodeTls {
     /** Whether the files last seen hold a certificate whose time has yet to begin. */
     private boolean early;
 
-    private record Loaded(SslContext server, SslContext mutualServer, SslContext mutualClient, Instant expires) {}
+    private record Loaded(
+            SslContext server,
+            SslContext mutualServer,
+            SslContext mutualClient,
+            Instant expires,
+            List<X509Certificate> authorities) {}
 
     /** @param host the node's own, which each certificate must be for */
     public NodeTls(Path folder, String host) throws IOException {
@@ -69,7 +76,13 @@ public final class NodeTls {
         seen = now;
         early = false;
         try {
-            loaded = load();
+            Loaded next = load();
+            // Connections that are open would hide that no peer can make a new one.
+            if (Collections.disjoint(next.authorities(), loaded.authorities())) {
+                throw new IOException(
+                        "the files in " + folder + " are of another authority, which needs a restart of all nodes");
+            }
+            loaded = next;
             LOG.info("Now using the certificate in {}, which ends at {}", folder, expires());
         } catch (IOException e) {
             early = e.getCause() instanceof CertificateNotYetValidException;
@@ -99,7 +112,8 @@ public final class NodeTls {
             if (mismatch != null) {
                 throw new GeneralSecurityException("it " + mismatch);
             }
-            Instant authorityEnds = NodeIdentity.certificates(folder.resolve("ca.pem")).stream()
+            List<X509Certificate> authorities = NodeIdentity.certificates(folder.resolve("ca.pem"));
+            Instant authorityEnds = authorities.stream()
                     .map(authority -> authority.getNotAfter().toInstant())
                     .max(Comparator.naturalOrder())
                     .orElseThrow();
@@ -109,7 +123,8 @@ public final class NodeTls {
                     files.server(),
                     files.mutualServer(),
                     files.mutualClient(),
-                    ends.isBefore(authorityEnds) ? ends : authorityEnds);
+                    ends.isBefore(authorityEnds) ? ends : authorityEnds,
+                    authorities);
         } catch (GeneralSecurityException | IOException | RuntimeException e) {
             throw new IOException("cannot use the certificate in " + folder + ": " + e.getMessage(), e);
         }

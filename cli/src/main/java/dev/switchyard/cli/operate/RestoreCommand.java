@@ -9,6 +9,7 @@ import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.Command.SetRetention;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -170,11 +171,12 @@ public final class RestoreCommand extends ClusterCommand {
         return api.postRepeatable(path, slice, RestoreProgress.class);
     }
 
-    /** A new cluster's default retention would delete windows that the old one was told to keep. */
+    /** A new cluster's default retention would delete what the old one was told to keep. */
     private void keepAsLongAs(BackupRecord.Start old) {
         Operator operator = connect();
         Map<Long, Long> longerS = new TreeMap<>();
-        operator.status().retention().windowsS().forEach((sizeS, keptS) -> {
+        Retention own = operator.status().retention();
+        own.windowsS().forEach((sizeS, keptS) -> {
             Long oldS = old.retention().windowsS().get(sizeS);
             if (oldS != null) {
                 out.note("Restored " + Durations.format(sizeS) + " windows expire "
@@ -184,9 +186,12 @@ public final class RestoreCommand extends ClusterCommand {
                 longerS.put(sizeS, oldS == null ? 0 : oldS);
             }
         });
-        if (!longerS.isEmpty()) {
-            operator.execute(new SetRetention(null, longerS));
-            out.note("Windows are now kept as long as in the old cluster; see `switchyard retention`.");
+        Long logS = old.retention().logS() > own.logS() ? old.retention().logS() : null;
+        Long rememberS =
+                old.retention().rememberS() > own.rememberS() ? old.retention().rememberS() : null;
+        if (!longerS.isEmpty() || logS != null || rememberS != null) {
+            operator.execute(new SetRetention(logS, longerS, rememberS));
+            out.note("Data is now kept as long as in the old cluster; see `switchyard retention`.");
         }
     }
 }

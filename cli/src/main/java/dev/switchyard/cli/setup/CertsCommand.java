@@ -7,6 +7,7 @@ import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Table;
 import dev.switchyard.core.control.cluster.Member;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +74,10 @@ public final class CertsCommand implements Subcommand {
             throw Failure.wrongCall("give --charter FILE, or nodes as NAME=HOST");
         }
         Certificates certificates = new Certificates(folder);
+        if (renew && !Files.exists(certificates.caFile())) {
+            throw Failure.refused("there is no authority in " + folder
+                    + " to renew from: give the cluster's folder of certificates with --out");
+        }
         List<Issued> issued = new ArrayList<>();
         Table table = new Table("NODE", "FOLDER", "CERTIFICATE");
         for (Member member : members) {

@@ -8,6 +8,7 @@ import dev.switchyard.transport.NodeTls;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,6 +48,31 @@ class RenewalTest {
         certificates.issue("a", List.of("10.0.0.22"), Duration.ofDays(100));
         tls.refresh();
         assertThat(tls.expires()).isAfter(first);
+    }
+
+    @Test
+    void aRenewalMakesNoNewAuthority() {
+        PrintWriter said = new PrintWriter(new StringWriter());
+
+        assertThat(Switchyard.run(said, said, "certs", "a=10.0.0.1", "--renew", "--out", folder.toString()))
+                .isEqualTo(1);
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void aRunningNodeKeepsItsCertificateIfTheNewOneIsOfAnotherAuthority() throws IOException {
+        Certificates own = new Certificates(folder.resolve("own"));
+        own.issue("a", List.of("10.0.0.1"), Duration.ofDays(1));
+        NodeTls tls = new NodeTls(own.folderOf("a"), "10.0.0.1");
+        Instant first = tls.expires();
+
+        Certificates other = new Certificates(folder.resolve("other"));
+        other.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
+        Files.move(own.folderOf("a"), folder.resolve("before"));
+        Files.move(other.folderOf("a"), own.folderOf("a"));
+        tls.refresh();
+
+        assertThat(tls.expires()).isEqualTo(first);
     }
 
     @Test

@@ -133,19 +133,19 @@ public final class ExportCommand implements Subcommand {
         }
         Span span = size == null ? null : new Span(size.toSeconds(), chosen.from(), chosen.to());
         Reads reads = new Reads(cluster.api(), tenant, allowIncomplete);
-        List<Span> spans = span == null
-                ? chosen.tiles(ClusterFacts.of(reads.api()).settings().windowsS())
-                : List.of(span);
+        List<Long> sizesS =
+                span == null ? ClusterFacts.of(reads.api()).settings().windowsS() : List.of(span.sizeS());
         // The first wait lets the windows' states be read, and the second covers what came meanwhile.
         awaitCorrections(reads, chosen);
-        SortedSet<Window> incomplete = reads.await(spans, allowUnsealed, wait);
+        Reads.Ready ready = reads.awaitDivided(chosen.tiles(sizesS), sizesS, allowUnsealed, wait);
+        SortedSet<Window> incomplete = ready.incomplete();
         if (!incomplete.isEmpty()) {
             out.note("WARNING: events may be missing from " + Text.count(incomplete.size(), "incomplete window")
                     + ", the first " + incomplete.first() + " and the last " + incomplete.last() + ".");
         }
         Restating before = awaitCorrections(reads, chosen);
         Export export = span == null
-                ? new PeriodExport(reads, spans, tenant, chosenFormat())
+                ? new PeriodExport(reads, ready.spans(), tenant, chosenFormat())
                 : new WindowExport(reads, span, tenant, chosenFormat());
         return writer -> {
             Export.Summary summary = export.writeTo(writer);

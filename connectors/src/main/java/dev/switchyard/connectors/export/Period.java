@@ -34,7 +34,7 @@ record Period(Instant from, Instant to) {
     List<Span> tiles(List<Long> sizesS) {
         Span whole = new Span(sizesS.get(0), from, to);
         return WindowRun.tiles(whole.from().getEpochSecond(), whole.to().getEpochSecond(), sizesS).stream()
-                .map(run -> new Span(run.sizeS(), Instant.ofEpochSecond(run.fromS()), Instant.ofEpochSecond(run.toS())))
+                .map(Span::of)
                 .toList();
     }
 

@@ -8,6 +8,7 @@ import dev.switchyard.client.api.WindowState;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,13 +37,39 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
     /** A window's state is the same for every tenant, so any name will do to ask for it. */
     private static final String ANY_TENANT = "-";
 
+    record Ready(List<Span> spans, SortedSet<Window> incomplete) {}
+
+    /**
+     * As {@link #await}. An incomplete window lacks what the backup had sealed of the smaller ones in it, so those take its
+     * place, unless they have expired.
+     */
+    Ready awaitDivided(List<Span> spans, List<Long> sizesS, boolean allowUnsealed, Duration wait)
+            throws InterruptedException {
+        SortedSet<Window> incomplete = await(spans, allowUnsealed, wait);
+        if (incomplete.stream().allMatch(window -> window.sizeS() == sizesS.get(0))) {
+            return new Ready(spans, incomplete);
+        }
+        List<Span> smaller = WindowRun.divide(spans.stream().map(Span::run).toList(), incomplete, sizesS).stream()
+                .map(Span::of)
+                .toList();
+        try {
+            return awaitDivided(smaller, sizesS, allowUnsealed, wait);
+        } catch (ApiException e) {
+            if (e.status() != HttpURLConnection.HTTP_GONE) {
+                throw e;
+            }
+            return new Ready(spans, incomplete);
+        }
+    }
+
     /**
      * Waits until every window is sealed, or final if that is allowed. Refuses if one is not by then.
      *
      * @return the windows that are incomplete
      */
     SortedSet<Window> await(List<Span> spans, boolean allowUnsealed, Duration wait) throws InterruptedException {
-        SortedSet<Window> incomplete = new TreeSet<>(Comparator.comparingLong(Window::startS));
+        SortedSet<Window> incomplete =
+                new TreeSet<>(Comparator.comparingLong(Window::startS).thenComparingLong(Window::sizeS));
         long deadlineNs = System.nanoTime() + wait.toNanos();
         for (Span span : spans) {
             for (Span part : span.parts(WINDOWS_A_REQUEST)) {

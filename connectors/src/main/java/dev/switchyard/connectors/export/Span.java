@@ -3,6 +3,7 @@ package dev.switchyard.connectors.export;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -20,6 +21,14 @@ public record Span(long sizeS, Instant from, Instant to) {
         if (!from.isBefore(to)) {
             throw Failure.wrongCall("the end, " + to + ", must be later than the start, " + from);
         }
+    }
+
+    static Span of(WindowRun run) {
+        return new Span(run.sizeS(), Instant.ofEpochSecond(run.fromS()), Instant.ofEpochSecond(run.toS()));
+    }
+
+    WindowRun run() {
+        return new WindowRun(sizeS, from.getEpochSecond(), to.getEpochSecond());
     }
 
     public long windows() {

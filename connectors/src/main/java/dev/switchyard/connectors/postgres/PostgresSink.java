@@ -99,7 +99,8 @@ final class PostgresSink {
                 boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, null, Duration.ZERO);
                 History before = extent.history();
                 extent = extent();
-                if (!extent.clusterId().equals(now.clusterId())) {
+                if (!extent.clusterId().equals(now.clusterId())
+                        || extent.history().foundedS() != before.foundedS()) {
                     return null;
                 }
                 coverage.noteCopied(before, extent.history(), now.logTime());
@@ -142,11 +143,7 @@ final class PostgresSink {
         if (chosen != null) {
             chosen.requireAmong(cluster.settings().windowsS());
         }
-        Schema schema = new Schema(
-                sql,
-                cluster.clusterId(),
-                chosen,
-                owner -> cluster.history().eras().stream().anyMatch(era -> owner.equals(era.clusterId())));
+        Schema schema = new Schema(sql, cluster.clusterId(), cluster.history(), chosen);
         chosen = null; // On connecting again, it must not undo the choice of a sink that started later.
         if (follow && !started) {
             LOG.info("Copying to schema {}, after position {}", schemaName, schema.position(Schema.Position.WINDOWS));

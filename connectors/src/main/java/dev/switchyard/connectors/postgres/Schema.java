@@ -3,12 +3,12 @@ package dev.switchyard.connectors.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.core.backup.History;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,20 +40,29 @@ final class Schema {
      * Makes or upgrades the tables. Refuses those of a later format or of an unrelated cluster.
      *
      * @param chosen null keeps the schema's own selection
-     * @param restoredFrom whether this cluster has taken over the history of the one with that id
      */
-    Schema(Sql sql, String cluster, @Nullable Selection chosen, Predicate<String> restoredFrom) {
+    Schema(Sql sql, String cluster, History history, @Nullable Selection chosen) {
         this.sql = sql;
         this.cluster = cluster;
         createOrUpgrade();
         String owner = feed("cluster");
-        if (!owner.equals(cluster) && !restoredFrom.test(owner)) {
-            throw Failure.refused(
-                    "schema " + sql.quotedSchema() + " holds another cluster's totals, and this one was not"
-                            + " restored from it: choose another --schema");
+        long foundedS = Long.parseLong(feed("founded_s"));
+        boolean own = owner.equals(cluster) && (foundedS == 0 || foundedS == history.foundedS());
+        // A second founding from the owner's charter may have been restored from the backup that the first one was.
+        boolean restoredFromOwner = history.eras().stream()
+                .anyMatch(era -> era.clusterId() != null && (owner.equals(era.clusterId()) || owner.equals(cluster)));
+        if (!own && !restoredFromOwner) {
+            throw Failure.refused("schema " + sql.quotedSchema()
+                    + " holds the totals of another cluster or founding, and this one was not"
+                    + " restored from it: choose another --schema");
         }
-        if (!owner.equals(cluster)) {
-            sql.update("UPDATE feed SET cluster = ?, taking_over = true WHERE cluster = ?", cluster, owner);
+        if (!own || foundedS == 0) {
+            sql.update(
+                    "UPDATE feed SET cluster = ?, founded_s = ?, taking_over = taking_over OR ? WHERE cluster = ?",
+                    cluster,
+                    history.foundedS(),
+                    !own,
+                    owner);
         }
         selection = chosen == null ? Selection.parse(feed("windows")) : chosen;
         // What the last selection passed over may be wanted now.

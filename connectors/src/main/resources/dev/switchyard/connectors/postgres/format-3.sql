@@ -1,6 +1,9 @@
 -- True from the moment that a restored cluster takes the schema, until what it does not have has been set aside.
 ALTER TABLE feed ADD taking_over boolean NOT NULL DEFAULT false;
 
+-- The cluster's first tick, or 0 until a sink has seen it. One that is founded again keeps its id, but not its positions.
+ALTER TABLE feed ADD founded_s bigint NOT NULL DEFAULT 0;
+
 CREATE TABLE superseded_windows (replaced_by text NOT NULL, LIKE windows);
 CREATE TABLE superseded_totals (replaced_by text NOT NULL, LIKE totals);
 CREATE TABLE superseded_adjustments (replaced_by text NOT NULL, LIKE adjustments);

@@ -156,6 +156,11 @@ public final class LedgerReads {
         return guarding.leastBuilds();
     }
 
+    /** See {@link Restoration#inheritedThroughS}. Empty while a restore is awaited. */
+    public Optional<Long> inheritedThroughS() {
+        return restoration.isAwaited() ? Optional.empty() : Optional.of(restoration.inheritedThroughS());
+    }
+
     public RestoreProgress restoreProgress() {
         return restoration.report();
     }

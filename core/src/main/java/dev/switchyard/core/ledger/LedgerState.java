@@ -362,7 +362,7 @@ public final class LedgerState {
         refusedCommits = in.getVarint();
         progress.read(in, space);
         shadows.read(in);
-        restoration.read(in);
+        restoration.read(in, old);
         if (progress.isRoot()) {
             rootDesk.read(in);
         }

@@ -39,6 +39,9 @@ final class Restoration {
     private BackupParser parser = new BackupParser();
     private String backup = "";
     private boolean nothingLost;
+    /** No event with a later time is in the backup. */
+    private long newestEventS = Long.MAX_VALUE;
+
     private @Nullable String refusal;
 
     Restoration(Settings settings, Progress progress, boolean wanted) {
@@ -117,6 +120,7 @@ final class Restoration {
             parser = new BackupParser();
             backup = slice.backup();
             nothingLost = slice.nothingLost();
+            newestEventS = Long.MAX_VALUE;
         }
         if (slice.backup().equals(backup) && slice.offset() == parser.offset() && !parser.hasEnded()) {
             try {
@@ -143,10 +147,12 @@ final class Restoration {
 
     /** Of a backup from after a jump of the clocks, only what real time had sealed by this cluster's founding is taken. */
     private void store(BackupRecord record, RestoreSlice slice, SealedHistory archive) {
+        noteEvents(record);
         if (record instanceof Start start) {
             check(start, slice.clocksJumped());
             if (nothingLost && slice.needsProof()) {
                 requireProof(start);
+                newestEventS = start.history().newest().completeFromS();
             }
         } else if (record instanceof Sealed sealed
                 && settings.sealsAtS(sealed.header().window()) <= progress.firstTickS()) {
@@ -167,6 +173,25 @@ final class Restoration {
             // However old the file is, its windows get a whole retention here.
             archive.sealingTimes.restart(progress.timeS());
         }
+    }
+
+    /** Windows that have expired may have had any. */
+    private void noteEvents(BackupRecord record) {
+        Window window = record instanceof Sealed sealed && !sealed.blocks().isEmpty()
+                ? sealed.header().window()
+                : record instanceof BackupRecord.Adjusted adjusted
+                        ? adjusted.block().window()
+                        : null;
+        if (window != null && window.sizeS() == settings.smallestS()) {
+            newestEventS = Math.max(newestEventS, window.endS() - 1);
+        } else if (record instanceof End end) {
+            newestEventS = Math.max(newestEventS, end.keptFromS().getOrDefault(settings.smallestS(), Long.MIN_VALUE));
+        }
+    }
+
+    /** An event with a later time has not counted here, nor in any earlier cluster. Only a proven backup can tell. */
+    long inheritedThroughS() {
+        return newestEventS;
     }
 
     private long firstUnsealedS(long sizeS) {
@@ -231,12 +256,14 @@ final class Restoration {
     }
 
     void write(Encoder out) {
-        parser.write(out.putString(backup).putBoolean(nothingLost));
+        parser.write(out.putString(backup).putBoolean(nothingLost).putFixed(newestEventS));
     }
 
-    void read(Decoder in) {
+    /** @param old whether a release up to 0.3 wrote it */
+    void read(Decoder in, boolean old) {
         backup = in.getString();
         nothingLost = in.getBoolean();
+        newestEventS = old ? Long.MAX_VALUE : in.getFixed();
         parser = BackupParser.read(in);
     }
 }

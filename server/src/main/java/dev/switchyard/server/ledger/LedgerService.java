@@ -63,6 +63,10 @@ public final class LedgerService {
                 peerPort,
                 LedgerWire.HISTORY,
                 in -> json(reads -> reads.history().stream().toList()));
+        serve(
+                peerPort,
+                LedgerWire.INHERITED,
+                in -> json(reads -> reads.inheritedThroughS().stream().toList()));
         serve(peerPort, LedgerWire.BACKUP_FRAMES, in -> backupFrames(in.getVarint(), in.getVarint()));
         serve(
                 peerPort,

@@ -28,6 +28,8 @@ final class LedgerWire {
     static final int BACKUP_FRAMES = 47;
     static final int RESTORE = 48;
 
+    static final int INHERITED = 88;
+
     static final int REPORT = 49;
 
     /** The rest of an answer to {@link #WINDOWS} or {@link #SHARD_ROWS}; see {@link PagedReplies}. */

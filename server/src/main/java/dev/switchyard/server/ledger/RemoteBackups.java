@@ -32,6 +32,14 @@ record RemoteBackups(LedgerCalls calls, Settings settings) {
                 reply -> Arrays.stream(Json.decode(reply, History[].class)).findAny());
     }
 
+    CompletableFuture<Optional<Long>> inheritedThroughS() {
+        return calls.call(
+                GroupId.LEDGER,
+                LedgerWire.INHERITED,
+                LedgerCalls.NO_BODY,
+                reply -> Arrays.stream(Json.decode(reply, Long[].class)).findAny());
+    }
+
     /** The next windows, as frames. None means that there are no more. */
     CompletableFuture<Bytes> frames(long afterPosition, long throughPosition) {
         CompletableFuture<Bytes> page = calls.call(

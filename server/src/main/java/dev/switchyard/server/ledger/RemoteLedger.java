@@ -134,6 +134,11 @@ public final class RemoteLedger implements LedgerClient {
         return new BackfillBacklog(calls.caller(), adjustments(), settings);
     }
 
+    /** The latest time of any event that a restore has brought. Empty while that is awaited. */
+    public CompletableFuture<Optional<Long>> inheritedThroughS() {
+        return backups().inheritedThroughS();
+    }
+
     RemoteBackups backups() {
         return new RemoteBackups(new LedgerCalls(calls.caller(), readers.bulk()), settings);
     }

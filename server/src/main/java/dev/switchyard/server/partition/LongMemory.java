@@ -1,32 +1,27 @@
 package dev.switchyard.server.partition;
 
-import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.partition.Deferred;
-import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.storage.identity.Allowance;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 
 /** What a node's identity stores share: how much they may keep, and the threads that search their files. */
 final class LongMemory implements AutoCloseable {
     /** They mostly wait for the disk, which serves many reads at once. */
     private static final int SEARCHERS = 16;
 
-    private final Charter charter;
-    private final Supplier<Timeline> timeline;
+    private final Inheritance inheritance;
     private final long mostWaitingBytes;
     private final AtomicLong waitingBytes = new AtomicLong();
     private final ExecutorService searchers = Pools.start("identity-search", SEARCHERS, Thread.NORM_PRIORITY);
     private volatile Allowance allowance = Allowance.UNLIMITED;
 
     /** @param mostWaitingBytes of runs that wait for the disk, so that a rewound source leaves room for live ones */
-    LongMemory(Charter charter, Supplier<Timeline> timeline, long mostWaitingBytes) {
-        this.charter = charter;
-        this.timeline = timeline;
+    LongMemory(Inheritance inheritance, long mostWaitingBytes) {
+        this.inheritance = inheritance;
         this.mostWaitingBytes = mostWaitingBytes;
     }
 
@@ -38,15 +33,8 @@ final class LongMemory implements AutoCloseable {
         allowance = newest;
     }
 
-    /** A backup holds no identities, and the cluster that made it may have counted any event that it could have accepted. */
     long inheritedThroughS() {
-        if (!charter.awaitsRestore()) {
-            return Long.MIN_VALUE;
-        }
-        Timeline known = timeline.get();
-        return known.runs().isEmpty()
-                ? Long.MAX_VALUE
-                : known.runs().get(0).firstS() + charter.settings().maxFutureS();
+        return inheritance.throughS();
     }
 
     /** Runs the search, and then {@code resume} on the loop; or turns the run away. */

@@ -18,6 +18,7 @@ import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.NewLogs;
 import dev.switchyard.server.ledger.CommitSender;
+import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
 import dev.switchyard.server.runtime.LastingFailures;
@@ -91,6 +92,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     private final Path folder;
     private final StrainGauge gauge;
+    private final Inheritance inheritance;
 
     private final Shared shared;
     private final List<Loop> loops;
@@ -114,6 +116,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             WarmUp warmUp,
             Workers workers,
             CommitSender sender,
+            RemoteLedger ledger,
             LastingFailures failures,
             MemoryBudget memory) {
         this.folder = folder;
@@ -122,6 +125,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         Charter charter = config.charter();
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
         TimelineFeed timeline = new TimelineFeed(config.self().name(), wall, link::latestRealTimeMs);
+        inheritance = new Inheritance(charter, timeline::get, ledger::inheritedThroughS);
         AtomicInteger leading = new AtomicInteger();
         WorkerWarmUp workerWarmUp = new WorkerWarmUp(workers, link, () -> leading.get() > 0);
         warmUp.include(workerWarmUp::isRunning);
@@ -139,7 +143,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 readers,
                 background,
                 syncer,
-                new LongMemory(charter, timeline::get, maxHeldBytes / 4),
+                new LongMemory(inheritance, maxHeldBytes / 4),
                 leading,
                 warmUp,
                 workerWarmUp,
@@ -180,7 +184,12 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     /** As {@link #submit}, but it backfills what is too late. Its answer waits a little for the adjustments to show. */
     public CompletableFuture<Verdicts> backfill(int partition, Bytes events) {
-        return submit(partition, events, true)
+        return inheritance
+                .learn()
+                .handle((learned, failure) -> failure == null)
+                .thenCompose(known -> known
+                        ? submit(partition, events, true)
+                        : CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED)))
                 .thenCompose(verdicts -> IntStream.range(0, verdicts.codes().length)
                                 .anyMatch(event -> verdicts.get(event) == Verdict.ADJUSTED)
                         ? whenRecorded(partition)

@@ -44,6 +44,9 @@ class PeriodUsageTest {
     private final RawClient client = new RawClient(node.port);
 
     private volatile long committedS = FakeNode.LOG_TIME_S;
+    private volatile long lostFromS;
+    private volatile long lostUntilS;
+    private volatile boolean minutesHaveExpired;
 
     PeriodUsageTest() throws IOException {
         node.answers.put(
@@ -169,15 +172,33 @@ class PeriodUsageTest {
         assertThat(reply.body()).contains(cause);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 8400", "true, 7200"})
+    void anIncompleteHourIsReadFromItsMinutesUnlessThoseHaveExpired(boolean expired, long sum) throws IOException {
+        lostFromS = time("05:20:00").getEpochSecond();
+        lostUntilS = time("06:00:00").getEpochSecond();
+        minutesHaveExpired = expired;
+
+        JsonNode reply = client.get(USAGE + "from=" + time("04:00:00") + "&to=" + time("07:00:00") + "&incomplete=true")
+                .json();
+
+        assertThat(reply.get("status").asText()).isEqualTo("incomplete");
+        assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(sum);
+    }
+
     private List<WindowRead> read(Window first, int count, RowSink sink) {
         List<WindowRead> reads = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             Window window = new Window(first.sizeS(), first.startS() + index * first.sizeS());
             WindowHeader header = header(window);
-            if (header != null) {
+            boolean lost = window.endS() > lostFromS && window.startS() < lostUntilS;
+            boolean expired = minutesHaveExpired && window.sizeS() == 60;
+            if (header != null && !lost && !expired) {
                 sink.add(index, rows(window.sizeS()));
             }
-            reads.add(new WindowRead(new WindowRows(window, header, false, Origin.OWN, List.of()), Epoch.first("v1")));
+            reads.add(new WindowRead(
+                    new WindowRows(window, header, expired, lost ? Origin.INCOMPLETE : Origin.OWN, List.of()),
+                    Epoch.first("v1")));
         }
         return reads;
     }

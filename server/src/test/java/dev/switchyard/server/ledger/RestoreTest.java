@@ -318,6 +318,27 @@ class RestoreTest {
     }
 
     @Test
+    void onlyAProvenBackupShowsThatNothingCountedAfterItsLastRowOrAdjustment() throws IOException {
+        Ledger old = withSealedHour();
+        assertThat(inheritedThroughS(old, false)).isEqualTo(Long.MAX_VALUE);
+        assertThat(inheritedThroughS(old, true)).isEqualTo(MINUTE.endS() - 1);
+
+        Window later = new Window(60, HOUR_S + 600);
+        AdjustmentBlock one = AdjustmentBlock.backfilled(later, "v1", rows()).get(0);
+        backfill =
+                new AdjustmentBlock(1, one.size(), HOUR_S, later, one.bucket(), false, "v1", one.rows(), one.members());
+        assertThat(inheritedThroughS(old, true)).isEqualTo(later.endS() - 1);
+    }
+
+    private long inheritedThroughS(Ledger old, boolean nothingLost) throws IOException {
+        Ledger fresh = new Ledger(SETTINGS, true, "v2", old.state.timeS() + 60);
+        assertThat(fresh.state.reads().inheritedThroughS()).isEmpty();
+        fresh.restore(old.backup(), nothingLost);
+        fresh.restart();
+        return fresh.state.reads().inheritedThroughS().orElseThrow();
+    }
+
+    @Test
     void afterAJumpAdjustmentsDoNotDisownTheNewClustersWindows() throws IOException {
         Ledger old = withSealedHour();
         old.runUntil(HOUR_S + 30 * DAY_S);

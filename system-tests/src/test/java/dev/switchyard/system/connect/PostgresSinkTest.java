@@ -332,6 +332,17 @@ class PostgresSinkTest {
     }
 
     @Test
+    void aSchemaOfAnEarlierFoundingFromTheSameCharterIsRefused() throws IOException {
+        send(CLUSTER, "refounded", 1);
+        sink(CLUSTER, "refounded").exits(0);
+        sink(CLUSTER, "refounded").exits(0);
+
+        postgres.sql("UPDATE refounded.feed SET founded_s = founded_s - 3600");
+
+        assertThat(sink(CLUSTER, "refounded").exits(1).stderr()).contains("another cluster or founding");
+    }
+
+    @Test
     void aSizeThatIsNoLongerCopiedLeavesTheViewUntilItIsAgain() throws IOException {
         send(CLUSTER, "dropped", 1);
         TestCluster.await("both sizes are copied", () -> {

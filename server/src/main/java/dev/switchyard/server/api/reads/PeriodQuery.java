@@ -1,7 +1,9 @@
 package dev.switchyard.server.api.reads;
 
+import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.spill.PageCursor;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
@@ -13,8 +15,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * One tenant's totals over a period, from windows of several sizes.
  *
  * @param runs they fill the period from its start, and end early only if the total so far is asked for
+ * @param undividedS an incomplete window of a larger size than this is {@link Divisible}
  */
-record PeriodQuery(Asked asked, List<WindowRun> runs, UsageTotals totals) implements RowReads.Query {
+record PeriodQuery(Asked asked, List<WindowRun> runs, long undividedS, UsageTotals totals) implements RowReads.Query {
     record Asked(String tenant, long fromS, long toS, boolean soFar, boolean incompleteWanted) {}
 
     /** The total so far must end before this window does. */
@@ -35,6 +40,18 @@ record PeriodQuery(Asked asked, List<WindowRun> runs, UsageTotals totals) implem
         StillPending(long endS) {
             super(null, null, false, false);
             this.endS = endS;
+        }
+    }
+
+    /** These incomplete windows lack what a backup had sealed of the smaller ones in them. */
+    static final class Divisible extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final transient Set<Window> windows;
+
+        Divisible(Set<Window> windows) {
+            super(null, null, false, false);
+            this.windows = windows;
         }
     }
 
@@ -85,6 +102,15 @@ record PeriodQuery(Asked asked, List<WindowRun> runs, UsageTotals totals) implem
                 .findFirst();
         if (pending.isPresent() && asked.soFar) {
             throw new StillPending(pending.orElseThrow().rows().window().endS());
+        }
+        Set<Window> divisible = windows.stream()
+                .map(WindowRead::rows)
+                .filter(rows ->
+                        rows.origin() == Origin.INCOMPLETE && rows.window().sizeS() > undividedS)
+                .map(WindowRows::window)
+                .collect(Collectors.toSet());
+        if (!divisible.isEmpty()) {
+            throw new Divisible(divisible);
         }
         JsonParts json = new JsonParts();
         Instant from = Instant.ofEpochSecond(asked.fromS);

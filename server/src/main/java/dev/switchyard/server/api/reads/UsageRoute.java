@@ -99,10 +99,28 @@ public final class UsageRoute {
     /** Each try that meets a pending window is followed by one with smaller windows in its place, or none. */
     private CompletableFuture<Response> period(Request request, PeriodQuery.Asked asked, long throughS) {
         List<WindowRun> runs = WindowRun.tiles(asked.fromS(), throughS, settings.windowsS());
-        return answer(request, runs, 0, totals -> new PeriodQuery(asked, runs, totals))
+        return tiled(request, asked, runs, settings.smallestS())
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof PeriodQuery.StillPending pending
                         ? period(request, asked, pending.endS - settings.smallestS())
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** An incomplete window gives way to smaller ones, unless those have expired or are too many. */
+    private CompletableFuture<Response> tiled(
+            Request request, PeriodQuery.Asked asked, List<WindowRun> runs, long undividedS) {
+        return answer(request, runs, 0, totals -> new PeriodQuery(asked, runs, undividedS, totals))
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.cause(failure) instanceof PeriodQuery.Divisible divisible)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return CompletableFuture.completedFuture(
+                                    WindowRun.divide(runs, divisible.windows, settings.windowsS()))
+                            .thenCompose(smaller -> tiled(request, asked, smaller, undividedS))
+                            .exceptionallyCompose(again -> Futures.cause(again) instanceof Problem problem
+                                            && problem.response().status() < 500
+                                    ? tiled(request, asked, runs, Long.MAX_VALUE)
+                                    : CompletableFuture.failedFuture(again));
+                });
     }
 
     /** @param group the sorter's group for the totals */
