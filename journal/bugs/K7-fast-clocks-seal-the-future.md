@@ -21,6 +21,8 @@ Any limit above the default lateness lets that happen, and a hardware clock in l
 behind the median, and no synchronized clock bears the median out, log time does not begin until the clocks are put right or `confirm-time` is run. That command is obeyed before it is logged, since nothing can be logged before the first tick.
 Starting from the slowest clock was the other way, but one clock in 1970 would then found the cluster there.
 
+**A gap in that.** The dispute was only in one leader's memory, as a tester of the fix, a model, showed. Now a founder that any leader has heard must be heard by the present one too.
+
 **Left.** If all clocks are equally fast at the founding, no node has any evidence. To wait for a synchronized kernel would stop every first start in a container.
 `system-tests/known-issues/all_clocks_fast_at_the_founding.py` shows it, and is expected to fail.
 

@@ -144,7 +144,11 @@ class HostileJobsTest {
         Files.createFile(signal);
         BooleanSupplier reported = () -> CLUSTER.run("status").stdout().contains("after process had returned");
         await("status names the cause", reported);
+        await("and the windows", () -> CLUSTER.run("status").stdout().contains("v1's windows from"));
         CLUSTER.local().killAll();
+        for (String node : CLUSTER.local().names()) {
+            Files.deleteIfExists(CLUSTER.local().data(node).resolve("late-uses"));
+        }
         CLUSTER.local().up();
         await("status still names it", reported);
 

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Change.Replace.class, name = "replace"),
     @JsonSubTypes.Type(value = Change.Loaded.class, name = "loaded"),
     @JsonSubTypes.Type(value = Change.Fence.class, name = "fence"),
+    @JsonSubTypes.Type(value = Change.LateUse.class, name = "late_use"),
     @JsonSubTypes.Type(value = Change.Joined.class, name = "joined"),
     @JsonSubTypes.Type(value = Change.Moves.class, name = "moves"),
     @JsonSubTypes.Type(value = Change.Split.class, name = "split"),
@@ -93,6 +94,9 @@ public sealed interface Change {
 
     /** Workers have had their time to take up a version's new build, so its older ones may commit no more. */
     record Fence(String version, String build) implements Change {}
+
+    /** A version's build has used an event after {@code process} returned, so its totals may lack additions. */
+    record LateUse(String version, String build, String error) implements Change {}
 
     /** Nodes that are new, have started for the first time, or have a new address. */
     record Joined(List<Member> members) implements Change {}

@@ -3,10 +3,12 @@ package dev.switchyard.core.control;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +18,21 @@ import org.jspecify.annotations.Nullable;
  * @param revision rises with every change. A record that was prepared at another revision is void.
  * @param versions in the order of their deployment
  * @param tokens by hash
+ * @param lateUses by id, the builds that have used an event after {@code process} returned. No node runs them any more.
  */
 public record Config(
-        long revision, List<JobVersion> versions, @Nullable Ramp ramp, Retention retention, Map<String, Grant> tokens) {
+        long revision,
+        List<JobVersion> versions,
+        @Nullable Ramp ramp,
+        Retention retention,
+        Map<String, Grant> tokens,
+        Map<String, WorkerReport.Stuck> lateUses) {
     static final String FIRST_VERSION = "v1";
+
+    /** Releases up to 0.3 stored no late uses. */
+    public Config {
+        lateUses = Objects.requireNonNullElse(lateUses, Map.of());
+    }
 
     public static Config founding(Charter charter) {
         Build first = new Build(
@@ -31,7 +44,8 @@ public record Config(
                 List.of(new JobVersion(FIRST_VERSION, first, JobVersion.Stage.DEPLOYED, null)),
                 null,
                 charter.retention(),
-                Map.of(charter.operatorTokenHash(), new Grant("operator", Grant.Role.OPERATE, null)));
+                Map.of(charter.operatorTokenHash(), new Grant("operator", Grant.Role.OPERATE, null)),
+                Map.of());
     }
 
     /** What workers should run, by version. */
@@ -72,18 +86,18 @@ public record Config(
         Map<String, JobVersion> byName = new LinkedHashMap<>();
         versions.forEach(version -> byName.put(version.name(), version));
         byName.put(changed.name(), changed);
-        return new Config(revision + 1, List.copyOf(byName.values()), ramp, retention, tokens);
+        return new Config(revision + 1, List.copyOf(byName.values()), ramp, retention, tokens, lateUses);
     }
 
     Config withoutVersion(String name) {
         List<JobVersion> rest = versions.stream()
                 .filter(version -> !version.name().equals(name))
                 .toList();
-        return new Config(revision + 1, rest, ramp, retention, tokens);
+        return new Config(revision + 1, rest, ramp, retention, tokens, lateUses);
     }
 
     Config withRamp(Ramp changed) {
-        return new Config(revision + 1, versions, changed, retention, tokens);
+        return new Config(revision + 1, versions, changed, retention, tokens, lateUses);
     }
 
     /** Voids the records that were prepared before a change to the timeline. */
@@ -92,10 +106,18 @@ public record Config(
     }
 
     Config withRetention(Retention changed) {
-        return new Config(revision + 1, versions, ramp, changed, tokens);
+        return new Config(revision + 1, versions, ramp, changed, tokens, lateUses);
+    }
+
+    /** Drops those of builds that have been replaced. */
+    Config withLateUse(String build, WorkerReport.Stuck use) {
+        Map<String, WorkerReport.Stuck> byBuild = new TreeMap<>(lateUses);
+        byBuild.keySet().retainAll(builds().values().stream().map(Build::id).toList());
+        byBuild.put(build, use);
+        return new Config(revision + 1, versions, ramp, retention, tokens, byBuild);
     }
 
     Config withTokens(Map<String, Grant> changed) {
-        return new Config(revision + 1, versions, ramp, retention, changed);
+        return new Config(revision + 1, versions, ramp, retention, changed, lateUses);
     }
 }

@@ -178,6 +178,8 @@ public final class ControlState {
             new VersionRules(this, "(cluster)").loaded(loaded);
         } else if (change instanceof Change.Fence fence) {
             new RecomputeRules(this, "(cluster)").fence(fence.version(), fence.build());
+        } else if (change instanceof Change.LateUse use) {
+            new VersionRules(this, "(cluster)").usedLate(use);
         } else if (change instanceof Change.Joined joined) {
             new ClusterRules(this, "(cluster)").join(joined.members());
         } else if (change instanceof Change.Moves moves && moves.rosterRevision() == roster.revision()) {

@@ -2,6 +2,7 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.JobVersion.Stage;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -113,6 +114,36 @@ final class VersionRules {
                     build.id(), Outcome.refused("the build for " + version.name() + " cannot run: " + loaded.error()));
             new RecomputeRules(state, actor).buildRefused(version);
         }
+    }
+
+    /** Any of its earlier events may have lost an addition too, to a thread that was slower still or died with its process. */
+    void usedLate(Change.LateUse use) {
+        Build build = state.config.builds().get(use.version());
+        if (build == null
+                || !build.id().equals(use.build())
+                || state.config.lateUses().containsKey(build.id())) {
+            return;
+        }
+        String windows = "%s's windows from %s to %s may lack additions"
+                .formatted(use.version(), Words.time(deployedAtS(use.version())), Words.time(state.timeS()));
+        state.config = state.config.withLateUse(
+                build.id(),
+                WorkerReport.Stuck.withoutEvent(0, Words.time(state.timeS()), windows + ": " + use.error()));
+        state.note(
+                actor, "late_use", windows + ", since build " + build.id() + " added after process had returned", null);
+    }
+
+    /** A patched build also takes over whatever had not sealed, however old, so only the version's own start bounds its windows. */
+    private long deployedAtS(String version) {
+        long foundedS = state.timeline.runs().isEmpty()
+                ? 0
+                : state.timeline.runs().get(0).firstS();
+        return state.trail(Long.MAX_VALUE, Integer.MAX_VALUE).stream()
+                .filter(entry ->
+                        entry.action().equals("deploy") && entry.detail().startsWith(version + " as "))
+                .map(entry -> entry.time().getEpochSecond())
+                .findFirst()
+                .orElse(foundedS - state.settings.latenessS());
     }
 
     Outcome retire(String name, @Nullable String objection) {

@@ -6,6 +6,7 @@ import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +21,9 @@ public interface ClusterLink {
 
     /** The build of each version that is not retired. */
     Map<String, Build> builds();
+
+    /** By id, the builds that some node has seen use an event too late. */
+    Map<String, WorkerReport.Stuck> lateUses();
 
     Retention retention();
 

@@ -185,6 +185,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     @Override
+    public Map<String, WorkerReport.Stuck> lateUses() {
+        return copy.get().config().lateUses();
+    }
+
+    @Override
     public @Nullable ClockTrouble clockTrouble() {
         return clock.trouble();
     }

@@ -14,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The builds that have used an event on this node after {@code process} returned. Their totals lack additions, and a replay
+ * The builds that have used an event after {@code process} returned. Their totals lack additions, and a replay
  * would outrun the job's other thread and commit the same totals. So they stay stuck until a patch, also through restarts.
+ * Control has the record for all nodes. This one's file covers the time until it does.
  */
 final class LateUses {
     private static final Logger LOG = LoggerFactory.getLogger(LateUses.class);
@@ -37,6 +38,11 @@ final class LateUses {
 
     WorkerReport.@Nullable Stuck of(Build build) {
         return byBuild.get(build.id());
+    }
+
+    /** Control's word replaces this node's own, since it names the windows. */
+    void adopt(Map<String, WorkerReport.Stuck> recorded) {
+        byBuild.putAll(recorded);
     }
 
     synchronized void add(Build build, String error) {

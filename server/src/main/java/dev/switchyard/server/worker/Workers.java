@@ -101,6 +101,7 @@ public final class Workers implements AutoCloseable {
         long nowMs = Loop.nowMs();
         shadowsWantedAtMs.values().removeIf(wantedMs -> nowMs - wantedMs > IDLE_SHADOW_MS);
         builds = link.builds();
+        lateUses.adopt(link.lateUses());
         lanes.forEach((lane, worker) -> {
             if (!builds.containsKey(lane.version()) || (lane.shadow() && !shadowsWantedAtMs.containsKey(lane))) {
                 lanes.remove(lane);

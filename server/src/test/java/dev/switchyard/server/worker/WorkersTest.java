@@ -19,10 +19,12 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,13 +34,29 @@ class WorkersTest {
     private static final Lane SHADOW = Lane.shadowOf("v1");
 
     private volatile Build build = new Build("v1-b1", null, Map.of());
+    private volatile Map<String, WorkerReport.Stuck> lateUses = Map.of();
+
+    private final ClusterLink link = (ClusterLink) Proxy.newProxyInstance(
+            ClusterLink.class.getClassLoader(),
+            new Class<?>[] {ClusterLink.class},
+            (proxy, method, arguments) -> method.getName().equals("builds") ? Map.of("v1", build) : lateUses);
+
+    @Test
+    void aBuildThatAddedTooLateOnAnotherNodeStopsHereToo(@TempDir Path data) throws Exception {
+        try (Workers workers = new Workers(Settings.of(List.of(60L), 900, 300, 2, 1), data)) {
+            workers.start(link, () -> true, () -> {});
+            WorkerProcess running = next(workers, OWNER, null);
+
+            WorkerReport.Stuck late = WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, "too late");
+            lateUses = Map.of(build.id(), late);
+
+            running.ended().toCompletableFuture().get(30, TimeUnit.SECONDS);
+            assertThat(workers.reports().get(0).stuck()).containsExactly(late);
+        }
+    }
 
     @Test
     void aShadowSharesItsOwnersProcessUntilThatDiesAndAgainAfterAPatch(@TempDir Path data) throws InterruptedException {
-        ClusterLink link = (ClusterLink) Proxy.newProxyInstance(
-                ClusterLink.class.getClassLoader(),
-                new Class<?>[] {ClusterLink.class},
-                (proxy, method, arguments) -> method.getName().equals("builds") ? Map.of("v1", build) : null);
         try (Workers workers = new Workers(Settings.of(List.of(60L), 900, 300, 2, 1), data)) {
             workers.start(link, () -> true, () -> {});
             WorkerProcess shared = next(workers, SHADOW, null);

@@ -2,6 +2,7 @@ package dev.switchyard.core.control.clock;
 
 import dev.switchyard.protocol.Durations;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -43,6 +44,16 @@ public record ClockTrouble(boolean stopped, long clocksAheadMs, String message) 
                 STOPPED
                         + ": it cannot begin while most nodes' wall clocks are %s ahead of another's, and none of them is synchronized. "
                                 .formatted(span(byMs))
+                        + CONFIRM.formatted(clocks));
+    }
+
+    static ClockTrouble unheardAtFounding(List<String> nodes, Instant clocks) {
+        return new ClockTrouble(
+                true,
+                0,
+                STOPPED
+                        + ": it cannot begin while %s is down, whose clock may differ from the others. Start it, or check those. "
+                                .formatted(String.join(" and ", nodes))
                         + CONFIRM.formatted(clocks));
     }
 

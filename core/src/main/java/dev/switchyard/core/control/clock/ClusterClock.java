@@ -41,12 +41,18 @@ public final class ClusterClock {
      *
      * @param clocksMs the timekeepers' wall clocks
      * @param slowestMs the slowest of all nodes' wall clocks
+     * @param unheard the nodes that are down, and whose clocks this leader or an earlier one has read
      * @param witnessesMs the time by each node's witness
      * @param synchronizedMs the wall clocks that their kernels call synchronized
      * @param complete whether every node has had time to speak
      */
     public record Readings(
-            List<Long> clocksMs, long slowestMs, List<Long> witnessesMs, List<Long> synchronizedMs, boolean complete) {}
+            List<Long> clocksMs,
+            long slowestMs,
+            List<String> unheard,
+            List<Long> witnessesMs,
+            List<Long> synchronizedMs,
+            boolean complete) {}
 
     /** A replica that does not lead keeps time by the ticks, in case it comes to lead with too few clocks. */
     public void sawTick(long tickS, long nowMs) {
@@ -65,8 +71,9 @@ public final class ClusterClock {
             offsetMs = OptionalLong.of(witnessed(readings));
         } else if (logTimeS > 0 && votedMs.isPresent() && votedMs.getAsLong() - loggedMs > longestOutageMs(readings)) {
             trouble = ClockTrouble.longOutage(votedMs.getAsLong() - loggedMs, voted(nowMs));
-        } else if (logTimeS == 0 && votedMs.isPresent() && isDisputed(readings)) {
-            trouble = ClockTrouble.disputedAtFounding(votedMs.getAsLong() - readings.slowestMs(), voted(nowMs));
+        } else if (logTimeS == 0 && votedMs.isPresent() && readings.complete()) {
+            trouble = doubtAtFounding(readings, nowMs);
+            offsetMs = trouble == null ? votedMs : offsetMs;
         } else if (votedMs.isPresent() && readings.complete()) {
             offsetMs = votedMs;
         }
@@ -82,9 +89,15 @@ public final class ClusterClock {
     }
 
     /** With no time to go by, most clocks being fast looks like one being slow. But only the first cannot be put right later. */
-    private boolean isDisputed(Readings readings) {
-        return votedMs.getAsLong() - UNSYNCHRONIZED_MS > readings.slowestMs()
-                && !isNear(votedMs.getAsLong(), readings.synchronizedMs());
+    private @Nullable ClockTrouble doubtAtFounding(Readings readings, long nowMs) {
+        if (isNear(votedMs.getAsLong(), readings.synchronizedMs())) {
+            return null;
+        }
+        if (votedMs.getAsLong() - UNSYNCHRONIZED_MS > readings.slowestMs()) {
+            return ClockTrouble.disputedAtFounding(votedMs.getAsLong() - readings.slowestMs(), voted(nowMs));
+        }
+        // Its clock may be why an earlier leader made no tick.
+        return readings.unheard().isEmpty() ? null : ClockTrouble.unheardAtFounding(readings.unheard(), voted(nowMs));
     }
 
     /** The vote of the clocks that have not jumped, or else the witnesses' own time. */

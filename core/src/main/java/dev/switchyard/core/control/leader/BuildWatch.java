@@ -66,6 +66,23 @@ final class BuildWatch {
         return fences;
     }
 
+    /** The late uses that a node knows of, and control does not. */
+    List<Change.LateUse> lateUses(Heartbeat beat) {
+        return beat.workers().stream()
+                .flatMap(report -> report.stuck().stream()
+                        .filter(stuck -> stuck.spoilsCommits() && isUnrecorded(report))
+                        .limit(1)
+                        .map(stuck -> new Change.LateUse(report.lane().version(), report.build(), stuck.error())))
+                .toList();
+    }
+
+    private boolean isUnrecorded(WorkerReport report) {
+        Build build = state.config.builds().get(report.lane().version());
+        return build != null
+                && build.id().equals(report.build())
+                && !state.config.lateUses().containsKey(build.id());
+    }
+
     /** Whether every node that is {@link #atWork} runs the build under that name. */
     boolean readyEverywhere(String name, String build, long nowMs) {
         int up = atWork(nowMs).size();

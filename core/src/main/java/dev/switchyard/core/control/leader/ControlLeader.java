@@ -167,6 +167,8 @@ public final class ControlLeader {
             joining.put(member.name(), member);
         }
         census.hear(beat, receivedMs);
+        // At once, so that it is on its way to the log before status can show it.
+        builds.lateUses(beat).forEach(this::propose);
         return null;
     }
 
@@ -274,6 +276,7 @@ public final class ControlLeader {
                 new ClusterClock.Readings(
                         clocksMs,
                         census.slowestClockMs(),
+                        startedButDown(),
                         census.witnessesMs(),
                         census.synchronizedClocksMs(nowMs),
                         census.complete(roster, nowMs)),
@@ -290,6 +293,16 @@ public final class ControlLeader {
             propose(new Change.Tick(timeS));
         }
         return nowMs + 1000 - Math.floorMod(timeMs, 1000);
+    }
+
+    /** Only the first tick asks for them. */
+    private List<String> startedButDown() {
+        return state.timeS() > 0
+                ? List.of()
+                : state.roster.seats().entrySet().stream()
+                        .filter(seat -> seat.getValue().started() && census.up(seat.getKey(), nowMs) == null)
+                        .map(Map.Entry::getKey)
+                        .toList();
     }
 
     private void balance() {

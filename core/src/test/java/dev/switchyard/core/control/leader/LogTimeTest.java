@@ -212,6 +212,27 @@ class LogTimeTest {
     }
 
     @Test
+    void aDisputeAtTheFoundingOutlastsControlsLeaderAndTheNodeThatRaisedIt() {
+        rig.unsynchronized.addAll(rig.nodes.keySet());
+        rig.skewMs.putAll(Map.of("n0", 2 * HOUR_MS, "n1", 2 * HOUR_MS));
+        foundAgain();
+        rig.down.add("n2");
+        electWithNoTime();
+        rig.run(10);
+        assertThat(rig.state.timeS()).isZero();
+        assertThat(rig.status().warnings()).anyMatch(warning -> warning.contains("while n2 is down"));
+    }
+
+    @Test
+    void aFounderThatHasNeverStartedIsNotWaitedFor() {
+        rig.unsynchronized.addAll(rig.nodes.keySet());
+        rig.down.add("n2");
+        foundAgain();
+        rig.run(3);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
     void theFoundingWaitsAMomentForAClockThatHasYetToSpeak() {
         rig.unsynchronized.addAll(rig.nodes.keySet());
         rig.skewMs.putAll(Map.of("n0", 2 * HOUR_MS, "n1", 2 * HOUR_MS));
@@ -247,6 +268,10 @@ class LogTimeTest {
     private void foundAgain() {
         rig.state = ControlState.founding(rig.charter);
         rig.witnesses.clear();
+        electWithNoTime();
+    }
+
+    private void electWithNoTime() {
         rig.clock = new ClusterClock();
         rig.leader = new ControlLeader(
                 rig.charter, rig.state, rig.clock, (entry, onDoubt) -> rig.uncommitted.add(entry), rig.nowMs);

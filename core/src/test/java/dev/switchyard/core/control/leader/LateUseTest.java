@@ -1,0 +1,46 @@
+package dev.switchyard.core.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.TrailEntry;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.job.internal.JobCall;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LateUseTest {
+    private final Rig rig = new Rig();
+
+    @Test
+    void whatOneNodeSawOutlastsItAndNamesTheWindowsAlsoAfterAPatch() {
+        rig.run(100);
+        Instant deployed = Instant.ofEpochSecond(rig.state.timeS());
+        rig.deployed("v2").run(100);
+        Build bad = rig.state.config().builds().get("v2");
+        var late = List.of(WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, JobCall.LATE_USE));
+        rig.worker = (node, ok) -> node.equals("n1") && ok.build().equals(bad.id())
+                ? new WorkerReport(ok.lane(), ok.build(), false, null, 0, late, 0)
+                : ok;
+        rig.run(5);
+        rig.worker = (node, ok) -> ok;
+        rig.failOver();
+        rig.run(5);
+
+        String windows = "v2's windows from " + deployed + " to ";
+        assertThat(rig.state.config().lateUses()).containsOnlyKeys(bad.id()).allSatisfy((build, stuck) -> {
+            assertThat(stuck.spoilsCommits()).isTrue();
+            assertThat(stuck.error()).startsWith(windows);
+        });
+        rig.done(new Command.Patch("v2", null, Map.of("fixed", "yes"), null));
+        assertThat(rig.state.trail(Long.MAX_VALUE, 100))
+                .filteredOn(entry -> entry.action().equals("late_use"))
+                .extracting(TrailEntry::detail)
+                .singleElement()
+                .asString()
+                .startsWith(windows);
+    }
+}
