@@ -207,6 +207,7 @@ class LogTimeTest {
         assertThat(rig.status().warnings()).anyMatch(warning -> warning.contains("cannot begin while"));
 
         setAllClocks(rig, 0);
+        rig.down.clear();
         rig.run(2);
         assertThat(rig.state.timeS()).isEqualTo(rig.realS());
     }
