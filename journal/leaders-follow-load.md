@@ -94,6 +94,7 @@ So a node costs control's leader about 35 µs a second, without sockets. Fewer w
 
 A node now takes a leader every 10 s, where it was 3. So three waits in `MembershipTest` and `StrainTest` grew by one such step, from 30, 50 and 60 s. Control's leader no longer counts as a log in a small cluster.
 A node that is 90% busy while it leads nothing used to get its share in the end, and now must get none. So the tests of a busy taker use 80%, and that of a restarted one 40% for 68%.
+All that was [put back later](bugs/loosened-balancer-tests.md).
 
 ## Wrong guesses
 

@@ -47,6 +47,9 @@ public final class LeaderBalancer {
     /** A neighbour's noise mostly is. */
     private static final long LASTING_MS = 30_000;
 
+    /** For so long, a JVM is busy without leading anything. */
+    private static final long COLD_MS = 120_000;
+
     private final Roster roster;
     private final NodeReports census;
     private final LoadHistory history;
@@ -86,7 +89,7 @@ public final class LeaderBalancer {
         leaders = new Leaders(roster, census, leads, workload, this::keepsIdentitiesOrMust, nowMs);
         calm = !patching && isCalm(settings, logTimeS);
         failingOver = census.failingOver(roster, leads, FAILOVER_MS, nowMs);
-        step = Math.max(1, (int) workload.logsPerNode() / 4);
+        step = Math.max(1, (int) workload.logsPerNode() / 2);
         roundDue = calm && (workload.isIdle() || history.isRoundDue(nowMs));
         cpus = census.allUp(nowMs).stream()
                 .mapToDouble(node -> node.beat().strain().urgentCpu())
@@ -104,7 +107,7 @@ public final class LeaderBalancer {
     /** By the node that leads now. */
     public Map<String, List<ReplicaInstruction>> plan() {
         leaders.nodes().forEach(this::force);
-        leaders.nodes().forEach(node -> give(node, () -> toLongerRecall(node)));
+        leaders.nodes().forEach(node -> give(node, smallStep(), () -> toLongerRecall(node)));
         leaders.nodes().stream()
                 .sorted(Comparator.comparingDouble(node -> -busyShare(node)))
                 .forEach(this::relieve);
@@ -112,7 +115,7 @@ public final class LeaderBalancer {
             leaders.nodes().stream()
                     .filter(node -> roundDue || strain(node).slow())
                     .sorted(Comparator.comparingInt(node -> -leaders.count(node)))
-                    .forEach(node -> give(node, () -> evening(node)));
+                    .forEach(node -> give(node, step, () -> evening(node)));
         }
         planned.forEach(handover -> history.handed(handover.from(), handover.to(), nowMs));
         return errands;
@@ -160,9 +163,9 @@ public final class LeaderBalancer {
     private void relieve(String node) {
         boolean relievable = !relief(node).isEmpty();
         long forMs = history.relievableForMs(node, relievable, nowMs);
-        boolean lasts = forMs >= (busyShare(node) >= MOST_CPU ? BRIEF_MS : LASTING_MS);
+        boolean lasts = forMs >= (busyShare(node) >= 1 - NOISE_CPU ? BRIEF_MS : LASTING_MS);
         boolean due = strain(node).slow() || (lasts && roundDue);
-        if (calm && relievable && due && give(node, () -> relief(node))) {
+        if (calm && relievable && due && give(node, smallStep(), () -> relief(node))) {
             history.relieved(node, nowMs);
         }
     }
@@ -174,7 +177,7 @@ public final class LeaderBalancer {
         if (!setsThePace || history.isNewToLeading(from, nowMs)) {
             return List.of();
         }
-        double mostCpu = strain(from).slow() ? MOST_CPU : mostCpuAfter(from);
+        double mostCpu = strain(from).slow() ? MOST_CPU : Math.min(mostCpuAfter(from), mostCpuWithExtraLog(from));
         Leaders.Room room = (node, work) -> isReady(node) && !isSpared(node) && workload.cpuWith(node, work) <= mostCpu;
         List<Handover> chain = leaders.chain(from, any -> true, room);
         if (!chain.isEmpty() || given(from) > 0) {
@@ -214,16 +217,36 @@ public final class LeaderBalancer {
             double after = workload.cpuWith(node, work);
             // Once senders wait, a saturated giver's reading no longer shows how much it has to do.
             boolean fits = (giver.slow() ? workload.cpuWith(node, 0) < MOST_CPU : after <= mostCpu)
-                    || readTheSameCores(node, from);
+                    || readTheSameCores(node, from)
+                    || sharesAShortage(node, from);
             return isReady(node) && (isSpared(node) ? giver.slow() && after <= BUSY_CPU : fits);
         });
     }
 
+    /**
+     * Where every core is saturated, no reading shows room, and the node with the most logs would stay behind for good.
+     * Only a taker that has started far more recently than the giver would do worse.
+     */
+    private boolean sharesAShortage(String node, String from) {
+        boolean behind = strain(from).slow() || history.hasStarvedWorkers(from, nowMs);
+        boolean farMore = leaders.count(from) > leaders.count(node) + 2;
+        long upMs = census.upForMs(node, nowMs);
+        return busyShare(from) >= MOST_CPU
+                && (behind || (farMore && busyShare(node) <= busyShare(from)))
+                && !strain(node).slow()
+                && (upMs >= COLD_MS || upMs + LASTING_MS >= census.upForMs(from, nowMs));
+    }
+
+    /** For moves that make the counts less even, whose effect is harder to foretell. */
+    private int smallStep() {
+        return Math.max(1, step / 2);
+    }
+
     /** Returns whether the node gave any. */
-    private boolean give(String node, Supplier<List<Handover>> next) {
+    private boolean give(String node, int most, Supplier<List<Handover>> next) {
         boolean may = strain(node).slow() ? history.isHeard(node, nowMs) : history.isSettled(node, nowMs);
         int before = given(node);
-        while (may && given(node) < step && !taken.containsKey(node)) {
+        while (may && given(node) < most && !taken.containsKey(node)) {
             List<Handover> chain = next.get();
             chain.forEach(this::order);
             may = !chain.isEmpty();
@@ -257,6 +280,12 @@ public final class LeaderBalancer {
     private double mostCpuAfter(String giver) {
         double unremarkable = Math.max(BUSY_CPU, meanCpuBeside(giver) + 1.5 * NOISE_CPU);
         return Math.min(Math.min(strain(giver).urgentCpu() - NOISE_CPU, unremarkable), MOST_CPU);
+    }
+
+    /** Some node must lead an extra log. A spell of a neighbour's noise would only pass it from one like machine to the next. */
+    private double mostCpuWithExtraLog(String giver) {
+        boolean extra = leaders.count(giver) > Math.ceil(workload.logsPerNode());
+        return extra ? history.lastingCpu(giver, nowMs) - EXCESS_CPU : MOST_CPU;
     }
 
     private double meanCpuBeside(String node) {

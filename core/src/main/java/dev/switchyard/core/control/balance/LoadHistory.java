@@ -29,6 +29,9 @@ public final class LoadHistory {
     /** A round's share in a node's lasting CPU, which so covers about 20 of them. */
     private static final double NEWEST_SHARE = 0.05;
 
+    /** A worker that has work for this share of its time, waits for a core included, does not catch up. */
+    private static final double RESTLESS_SHARE = 0.9;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final Map<String, Past> nodes = new HashMap<>();
@@ -45,10 +48,11 @@ public final class LoadHistory {
         double lastingCpu = Double.NaN;
         long unburdenedMs = NEVER;
         long easyMs;
+        long workersRestedMs;
         long unrelievableMs;
 
         Past(long nowMs) {
-            easyMs = unrelievableMs = nowMs;
+            easyMs = workersRestedMs = unrelievableMs = nowMs;
         }
     }
 
@@ -72,6 +76,9 @@ public final class LoadHistory {
             past.logs = logs;
             if (census.strain(node, nowMs).urgentCpu() < OVERWORKED_CPU || copying.contains(node)) {
                 past.easyMs = nowMs;
+            }
+            if (census.busiestOwner(node, nowMs) < RESTLESS_SHARE) {
+                past.workersRestedMs = nowMs;
             }
         }
     }
@@ -100,6 +107,11 @@ public final class LoadHistory {
     boolean isOverworked(String node, long nowMs) {
         Past past = of(node, nowMs);
         return nowMs - Math.max(past.easyMs, past.gaveMs) >= OVERWORKED_MS;
+    }
+
+    /** Whether windows have waited for its workers for longer than a new leader's replay takes. Acks may be prompt all the same. */
+    boolean hasStarvedWorkers(String node, long nowMs) {
+        return nowMs - of(node, nowMs).workersRestedMs >= OVERWORKED_MS;
     }
 
     /** Notes whether others could now relieve a node, and returns for how long that has been so. */

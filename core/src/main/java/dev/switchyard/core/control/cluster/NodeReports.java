@@ -124,6 +124,18 @@ public final class NodeReports {
                 && last.beat().workers().stream().allMatch(worker -> worker.ready() || worker.loadError() != null);
     }
 
+    /** The highest {@link WorkerReport#busyShare} among the workers that windows wait for. */
+    public double busiestOwner(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last == null
+                ? 0
+                : last.beat().workers().stream()
+                        .filter(worker -> !worker.lane().shadow())
+                        .mapToDouble(WorkerReport::busyShare)
+                        .max()
+                        .orElse(0);
+    }
+
     public boolean diskLow(String node, long nowMs) {
         return disk(node, nowMs).low();
     }

@@ -233,7 +233,7 @@ class MembershipTest {
                     .isLessThan(Collections.frequency(elected.values(), "n1"));
             rig.run(57);
             assertThat(rig.leaders).isEqualTo(elected);
-            rig.run(40);
+            rig.run(30);
             String control = rig.leaders.get(GroupId.CONTROL);
             assertThat(spread(rig, node -> node.leaders() - (node.name().equals(control) ? 1 : 0)))
                     .isLessThanOrEqualTo(1);

@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Where leaders go when nodes differ in how busy they are. */
 class StrainTest {
     private static final Strain IDLE = new Strain(0.3, false, false);
-    private static final Strain BUSY = new Strain(0.8, false, false);
-    private static final Strain SATURATED = new Strain(0.9, false, false);
+    private static final Strain BUSY = new Strain(0.9, false, false);
     private static final Strain SLOW = new Strain(0.9, true, true);
     private static final Strain RESTING = new Strain(0.3, false, true);
 
@@ -27,8 +26,7 @@ class StrainTest {
         Rig few = new Rig(Rig.members(3, 0), 3);
         few.leaders.replaceAll((group, node) -> group.isPartition() ? "n1" : "n0");
         few.run(300);
-        assertThat(IntStream.range(0, 3).mapToObj(log -> few.leaders.get(GroupId.partition(log))))
-                .containsExactlyInAnyOrder("n0", "n1", "n2");
+        assertThat(logLeaders(few)).containsExactlyInAnyOrder("n0", "n1", "n2");
     }
 
     @Test
@@ -49,7 +47,7 @@ class StrainTest {
 
     @Test
     void nothingMovesWhenNoOtherNodeCouldDoBetter() {
-        for (Strain others : List.of(SATURATED, SLOW, RESTING)) {
+        for (Strain others : List.of(BUSY, SLOW, RESTING)) {
             Rig rig = settled(Rig.members(3, 0), others);
             Map<GroupId, String> before = Map.copyOf(rig.leaders);
             rig.strains.put("n0", SLOW);
@@ -74,28 +72,50 @@ class StrainTest {
     void aRestartedNodeGetsNoLeaderWhileItIsAsBusyAsThoseThatLead() {
         Rig rig = restarted(Rig.members(3, 0), BUSY);
         assertThat(led(rig, "n0")).isZero();
-        rig.strains.put("n0", new Strain(0.4, false, false));
-        rig.run(60);
+        rig.strains.put("n0", new Strain(0.68, false, false));
+        rig.run(50);
         assertThat(led(rig, "n0")).isGreaterThan(12);
     }
 
     @Test
-    void aBusyNodeThatLeadsNothingTakesItsShareOnlyOnceSendersWaitForTheOthers() {
+    void aClusterThatStaysBusyIsEvenedOutInTheEnd() {
         Rig rig = restarted(Rig.members(3, 0), BUSY);
         rig.run(120);
-        assertThat(led(rig, "n0")).isZero();
-        rig.strains.put("n1", SLOW);
-        rig.strains.put("n2", SLOW);
-        rig.run(60);
         assertThat(led(rig, "n0")).isGreaterThan(12);
     }
 
     @Test
-    void aSaturatedNodeGetsNoLeaderHoweverLongSendersWaitForTheOthers() {
-        Rig rig = restarted(Rig.members(3, 0), SATURATED);
+    void aSaturatedNodeGetsNoLeaderWhileItsJvmIsFarColderThanTheGiversThoughSendersWait() {
+        Rig rig = restarted(Rig.members(3, 0), BUSY);
         rig.strains.put("n1", SLOW);
-        rig.run(120);
+        rig.run(55);
         assertThat(led(rig, "n0")).isZero();
+    }
+
+    @Test
+    void afterAllHaveRestartedTheNodeThatWonThreeLogsSharesThemThoughEveryCoreIsSaturated() {
+        Rig rig = new Rig(Rig.members(3, 0), 3);
+        rig.gauge = node -> BUSY;
+        rig.strains.put("n1", SLOW);
+        rig.leaders.replaceAll((group, node) -> "n1");
+        rig.run(60);
+        assertThat(logLeaders(rig)).containsExactlyInAnyOrder("n0", "n1", "n2");
+    }
+
+    @Test
+    void amongSaturatedNodesASecondLogMovesOnlyIfItsLeadersWorkersCannotKeepUp() {
+        Rig rig = new Rig(Rig.members(3, 0), 3);
+        rig.gauge = node -> BUSY;
+        rig.leaders.replaceAll((group, node) -> group.equals(GroupId.partition(2)) ? "n2" : "n1");
+        rig.run(300);
+        assertThat(logLeaders(rig)).containsExactly("n1", "n1", "n2");
+
+        rig.worker = (node, ok) ->
+                node.equals("n1") ? new WorkerReport(ok.lane(), ok.build(), true, null, 0, List.of(), 1) : ok;
+        rig.run(15);
+        assertThat(logLeaders(rig)).containsExactly("n1", "n1", "n2");
+        rig.run(30);
+        assertThat(logLeaders(rig)).containsExactlyInAnyOrder("n0", "n1", "n2");
     }
 
     @Test
@@ -202,8 +222,14 @@ class StrainTest {
         rig.down.add("n0");
         rig.run(5);
         rig.down.clear();
-        rig.run(70);
+        rig.run(60);
         return rig;
+    }
+
+    private static List<String> logLeaders(Rig rig) {
+        return IntStream.range(0, 3)
+                .mapToObj(log -> rig.leaders.get(GroupId.partition(log)))
+                .toList();
     }
 
     private static int led(Rig rig, String node) {

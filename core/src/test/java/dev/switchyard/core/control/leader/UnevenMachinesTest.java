@@ -62,7 +62,7 @@ class UnevenMachinesTest {
     }
 
     @Test
-    void machinesThatWanderAsOnSharedHostsCauseLessThanAHandoverAMinute() {
+    void machinesThatWanderAsOnSharedHostsButNeverSaturateKeepTheirLogs() {
         Rig rig = settled(48);
         load = 0.5;
         for (int spell = 0; spell < 30; spell++) {
@@ -70,7 +70,7 @@ class UnevenMachinesTest {
             slowness.put("n" + random.nextInt(48), 1.4);
             rig.run(20);
         }
-        assertThat(rig.handovers).hasSizeLessThan(10);
+        assertThat(rig.handovers).hasSizeLessThan(4);
     }
 
     @Test
@@ -152,7 +152,7 @@ class UnevenMachinesTest {
         slowness.put("n5", 2.8);
         rig.run(240);
         slowness.clear();
-        rig.run(600);
+        rig.run(240);
         assertThat(logsLedBy(rig, "n5")).hasSize(1);
         assertThat(rig.heldBy("n5")).hasSizeGreaterThanOrEqualTo(3);
     }

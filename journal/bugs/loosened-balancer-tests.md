@@ -1,0 +1,19 @@
+# Four tests had been loosened
+
+Found by a model that read every change to an existing test.
+
+| Test | What is back | What changed in the product |
+| --- | --- | --- |
+| `StrainTest` | Loads of 0.9 and 0.68, waits of 50 and 60 s, and `aClusterThatStaysBusyIsEvenedOutInTheEnd` | [A busy cluster is evened out](K13-windows-stop-behind-a-crowded-node.md). A round that evens out moves up to half of a node's share, not a quarter. It still at most doubles what a node leads. |
+| `MembershipTest` | The wait of 30 s | The same larger rounds |
+| `UnevenMachinesTest` | Under 4 handovers, and recovery in 240 s | A node that leads an extra log passes it on only for a lasting gain of 20 points. Relief after 8 s needs 90%, not 85%. The recovery needed no change. |
+| `SlowPartitionTest` | A node that lags by 3 s, beside the one that lags by 10 | [Its elections no longer feed themselves](K16-elections-with-no-fault.md). |
+
+Two tests of `StrainTest` asserted the bug: that a busy node which leads nothing gets nothing while no sender waits, and that a saturated one gets nothing even then. The second remains for a node that has just started.
+`MembershipTest` still leaves control's leader out of its count, since control is not a log's worth of work.
+
+**`SlowPartitionTest` cannot go back to 3 s alone.** It proves from `logged_at` that a partition took events before it had the epoch. With 3 s, that holds only if a command and a batch take under 2 s together. On two quiet cores
+that proof failed in five of five runs that got so far. So it was a test of speed, and 10 s is the harder fault. Now both lags run at once, with every assertion as it was.
+
+**Failed tries** for the wandering machines, which had 6 handovers: relief after 8 s only from 90 or 95%, and otherwise after 40 or 45 s, gave 4 to 6, and some broke other tests. Nearly every handover moved a second log
+from one ordinary machine to the next, which no threshold on one reading can tell. The bound holds for the test's seed, and was not tried with others.
