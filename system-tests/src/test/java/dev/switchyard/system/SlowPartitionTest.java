@@ -36,7 +36,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** 200 partitions, of which those that one node leads get every control record 10 s late. Each test builds on the last. */
+/**
+ * 200 partitions. Those that one node leads get every control record 3 s late, which is just before a new epoch begins, and
+ * another's 10 s late, which is after. Each test builds on the last.
+ */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("long")
 class SlowPartitionTest {
@@ -44,7 +47,7 @@ class SlowPartitionTest {
 
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.of(3, Settings.of(List.of(2L, 4L), 900, 300, 1, 200))
-            .withJavaOptions("-Dswitchyard.slowFeed=node-3:10000");
+            .withJavaOptions("-Dswitchyard.slowFeed=node-2:3000,node-3:10000");
 
     private static SwitchyardClient client;
 

@@ -1,20 +1,29 @@
 package dev.switchyard.raft.host;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Whether a replica's whole group has just started again. Then all its nodes replay, compile and meet their senders' backlog
- * at once, and fall silent for seconds. An election would only make the next leader begin again, so silence counts later. A
- * closed connection still counts at once.
+ * Whether a replica's whole group has just started again, or loses one leader after another. Then all its nodes are short of
+ * CPU at once, and fall silent for seconds. An election would only take more of it, and make the next leader begin again, so
+ * silence counts later. A closed connection still counts at once.
  */
 final class ColdStart {
     static final int SILENCE_MS = 4_000;
 
     private static final long LASTS_NS = TimeUnit.SECONDS.toNanos(90);
 
+    /** More than a failover makes, with the handover that may follow it. */
+    private static final int LEADERS_OF_A_STORM = 3;
+
+    private static final long STORM_NS = TimeUnit.SECONDS.toNanos(20);
+
     private final long startNs = System.nanoTime();
     private final boolean hadLog;
-    private volatile boolean ofWholeGroup;
+    private final Deque<Long> newLeadersNs = new ArrayDeque<>();
+    private long ledTerm;
+    private volatile long endNs = startNs;
 
     /** @param hadLog false for a new group, which has nothing to replay */
     ColdStart(boolean hadLog) {
@@ -23,11 +32,26 @@ final class ColdStart {
 
     /** It votes or stands before it has known any leader. */
     void noteFirstElection() {
-        ofWholeGroup = hadLog;
+        if (hadLog) {
+            endNs = startNs + LASTS_NS;
+        }
+    }
+
+    /** Call it on one thread, whenever the group has a leader. */
+    void noteLeader(long term) {
+        if (ledTerm != 0 && term != ledTerm) {
+            long nowNs = System.nanoTime();
+            newLeadersNs.removeIf(atNs -> nowNs - atNs > STORM_NS);
+            newLeadersNs.add(nowNs);
+            if (newLeadersNs.size() >= LEADERS_OF_A_STORM) {
+                endNs = nowNs + LASTS_NS;
+            }
+        }
+        ledTerm = term;
     }
 
     boolean lasts() {
-        return ofWholeGroup && System.nanoTime() - startNs < LASTS_NS;
+        return System.nanoTime() - endNs < 0;
     }
 
     boolean excuses(long silentMs) {

@@ -66,6 +66,9 @@ final class ReplicaTicker {
     void tick() {
         engine.appenders().forEach(Appender::tick);
         boolean leader = engine.division().getInfo().isLeader();
+        if (engine.division().getInfo().getLeaderId() != null) {
+            engine.coldStart().noteLeader(engine.term());
+        }
         abdication.tick(leader);
         if (!leader) {
             standIfLeaderIsSilent();

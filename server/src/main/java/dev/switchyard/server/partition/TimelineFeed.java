@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.server.runtime.Loop;
 import java.time.Clock;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -11,7 +12,7 @@ import java.util.function.Supplier;
 
 /** Control's timeline as this node's partitions see it, and a guess at real time for when it lags. */
 final class TimelineFeed {
-    /** For fault tests: {@code NODE:MILLISECONDS} makes that node's partitions get every control record late. */
+    /** For fault tests: {@code NODE:MILLISECONDS,...} makes those nodes' partitions get every control record late. */
     private static final String SLOW_FEED = System.getProperty("switchyard.slowFeed", "");
 
     private final Clock wall;
@@ -22,10 +23,12 @@ final class TimelineFeed {
     TimelineFeed(String node, Clock wall, Supplier<OptionalLong> latestRealTimeMs) {
         this.latestRealTimeMs = latestRealTimeMs;
         this.wall = wall;
-        delivery = SLOW_FEED.startsWith(node + ":")
-                ? CompletableFuture.delayedExecutor(
-                        Long.parseLong(SLOW_FEED.substring(node.length() + 1)), TimeUnit.MILLISECONDS, Runnable::run)
-                : Runnable::run;
+        delivery = Arrays.stream(SLOW_FEED.split(",", -1))
+                .filter(slow -> slow.startsWith(node + ":"))
+                .map(slow -> CompletableFuture.delayedExecutor(
+                        Long.parseLong(slow.substring(node.length() + 1)), TimeUnit.MILLISECONDS, Runnable::run))
+                .findAny()
+                .orElse(Runnable::run);
     }
 
     void update(Timeline newest, Runnable onTick) {

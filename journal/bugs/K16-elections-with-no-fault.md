@@ -1,0 +1,25 @@
+# A cold cluster held elections with no fault
+
+Found by a model that [checked the promises](../check-of-promises.md): four elections, on five two-core machines. It was not traced.
+
+**How it showed.** Not in [the plan of faults on one machine](../headroom/one-machine.md), whose cold starts had none. But `SlowPartitionTest`, with 200 logs on three nodes, was confined to two cores that other programs also used.
+In three runs its groups reached terms 26, 87 and 89, and one batch waited four minutes.
+
+**Cause.** A node's network thread got 5% of a core and waited for it 85% of the time, so heartbeats came over a second late. Each election starts threads, syncs files and asks peers for reports, which made the next heartbeats later still.
+Only a group that had just restarted was patient with its leader.
+
+**Fix.** A group that changes its leader three times in 20 s becomes as patient: for 90 s, only 4 s of silence count as a loss. A closed connection still counts at once.
+
+The same cluster at 4,000 events/s, on two cores of a quiet machine, by turns:
+
+| | Highest term | Leaders were still being lost at the end |
+| --- | --- | --- |
+| Before | 7, 3, 5 | in all three runs, and in one no event was acknowledged any more |
+| After | 2, 4, 3 | in none |
+
+**What it costs.** A freeze or a cut in those 90 s stops the group for over 4 s.
+
+**Not fixed.** The first few elections still happen. With all 200 logs on one core, both builds acknowledged almost nothing: idle heartbeats alone need more than that core.
+Patience from the founding on was not tried, since it would slow every failover of a new cluster or a new log.
+
+**Test.** `StallTest.groupThatHasLostOneLeaderAfterAnotherSitsOutTheNextStallButStillReplacesALostLeader`.
