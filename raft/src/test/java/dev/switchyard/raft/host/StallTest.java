@@ -151,8 +151,10 @@ class StallTest {
             for (int round = 0; round < 3; round++) {
                 String next = hosts.followers().get(0);
                 hosts.machine(hosts.leader()).replica.handOver(next).join();
-                await("all follow it", () -> ABC.stream()
-                        .allMatch(name -> next.equals(hosts.status(name).leader())));
+                await(
+                        "all follow it",
+                        () -> ABC.stream()
+                                .allMatch(name -> next.equals(hosts.status(name).leader())));
                 Hosts.sleep(2 * RatisSettings.TICK_MS);
             }
             long term = hosts.status("a").term();
