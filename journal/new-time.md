@@ -9,7 +9,10 @@ searched only by an event's time.
 
 Every event is also looked up in the newest volumes on disk, on the searching threads: a *sweep*. A node works out what one more volume would cost from its
 replicas' rate in the last minute and the time that look-ups have taken, and allows as many as fit in half of its cores, were it to lead every log. So a
-follower knows its depth before it leads, and a burst is slowed before it loses any. A sweep ends after 2 s, in case the disk has turned cold. `remembered_since` follows both limits.
+follower knows its depth before it leads, and a burst is slowed before it loses any. `remembered_since` follows that depth, within a heartbeat.
+
+At first a sweep also ended after 2 s, in case the disk had turned cold. A tester, a model, showed that one request of 80,000 resends then counted most of them twice, while `status` promised
+otherwise. Now a sweep always ends its work. The price is that a sudden load on a cold disk, or a very large request of old resends, can be answered `unknown` until the depth falls or the sender sends less at once.
 
 Measured on one store of 60 million identities, 49 million of them in 30 volumes on disk, and runs of 500 new events. One run, on a busy 32-core VM.
 

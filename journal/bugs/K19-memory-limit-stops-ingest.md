@@ -6,7 +6,7 @@
 
 **Cause.** Every identity that `lateness` needs had to be in memory.
 
-**Fix.** From 97% of its limit, a node moves each log's oldest volume to disk with each generation, up to 16. Those are [swept](../new-time.md) for every event, however long that takes,
+**Fix.** From 97% of its limit, a node moves each log's oldest volume to disk with each generation, up to 16. Those are [swept](../new-time.md) for every event, whatever the cores allow,
 so ingest slows and goes on. Three nodes with room for 60,000 identities, offered 1,000 a second for 110 s, took 106,000, against 63,000 before. All were duplicates when resent with new times after a restart.
 The 4 refusals there came because one generation was a quarter of the limit. The one-core machines were not run again.
 

@@ -81,7 +81,7 @@ final class Finder {
             }
         }
         if (!swept.isEmpty()) {
-            search.add(new Sweep(swept, depth.needed(), identities), found);
+            search.add(new Sweep(swept, identities), found);
         }
         boolean many =
                 searchedSerial < 0 && fromMemory > Math.max(PROMPT_READS, identities.size() / EVENTS_PER_PROMPT_READ);

@@ -2,26 +2,18 @@ package dev.switchyard.storage.identity;
 
 import dev.switchyard.core.partition.Fingerprints;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Looks one run's identities up in volumes that have left memory, whatever their times. Any thread may run it, once. */
 final class Sweep {
-    /** Senders wait this long at most for a disk that has turned out slower than {@link SweepDepth} thought. */
-    private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     private static final int TIMED_TOGETHER = 64;
 
     private final List<Volume> oldestFirst;
-    private final int needed;
     private final Decoded identities = new Decoded();
-    private int swept;
     private long lookups;
     private long nanos;
 
-    /** @param needed so many of the newest are searched however long that takes */
-    Sweep(List<Volume> oldestFirst, int needed, Fingerprints asked) {
-        this.needed = needed;
+    Sweep(List<Volume> oldestFirst, Fingerprints asked) {
         this.oldestFirst = oldestFirst;
         identities.extend(asked.size());
         for (int i = 0; i < identities.size; i++) {
@@ -30,14 +22,11 @@ final class Sweep {
         }
     }
 
-    /** Marks those that it finds, and passes over those that are marked. */
+    /** Marks those that it finds, and passes over those that are marked. However slow, it never stops short of what was promised. */
     void run(boolean[] found, OpenFiles files, LongSupplier nanoTime) {
-        for (; swept < oldestFirst.size(); swept++) {
-            Volume volume = oldestFirst.get(oldestFirst.size() - 1 - swept);
+        for (int place = oldestFirst.size() - 1; place >= 0; place--) {
+            Volume volume = oldestFirst.get(place);
             for (int from = 0; from < identities.size; from += TIMED_TOGETHER) {
-                if (nanos > LONGEST_NANOS && swept >= needed) {
-                    return;
-                }
                 long startNanos = nanoTime.getAsLong();
                 int count = lookUp(volume, from, Math.min(identities.size, from + TIMED_TOGETHER), found, files);
                 nanos += Math.min(nanoTime.getAsLong() - startNanos, count * Finder.LONGEST_COUNTED_NANOS);
@@ -55,15 +44,6 @@ final class Sweep {
             }
         }
         return count;
-    }
-
-    boolean ranOutOfTime() {
-        return nanos > LONGEST_NANOS && swept < oldestFirst.size();
-    }
-
-    /** How many of the newest volumes it got through. */
-    int swept() {
-        return swept;
     }
 
     long lookups() {

@@ -15,8 +15,6 @@ final class SweepDepth {
 
     private final Volumes volumes;
     private int allowed;
-    /** What the sweeps of late have had time for. */
-    private int reached = Integer.MAX_VALUE;
 
     private long expiredThrough = -1;
     private double eventsPerS;
@@ -26,7 +24,6 @@ final class SweepDepth {
     private long events;
     private long lookups;
     private long nanos;
-    private boolean cutShort;
 
     SweepDepth(Volumes volumes) {
         this.volumes = volumes;
@@ -38,7 +35,7 @@ final class SweepDepth {
 
     /** How many of the oldest volumes on disk are searched only by an event's time. */
     int unswept() {
-        return Math.max(0, volumes.onDisk().size() - Math.max(needed(), Math.min(allowed, reached)));
+        return Math.max(0, volumes.onDisk().size() - Math.max(needed(), allowed));
     }
 
     /** {@code lateness} needs the generations after this log index. */
@@ -70,10 +67,6 @@ final class SweepDepth {
     void ran(Sweep sweep) {
         lookups += sweep.lookups();
         nanos += sweep.nanos();
-        if (sweep.ranOutOfTime()) {
-            reached = Math.min(reached, sweep.swept());
-            cutShort = true;
-        }
     }
 
     /** With no look-up to go by, it comes to hope for a quick disk again, or it would never try one. */
@@ -84,11 +77,9 @@ final class SweepDepth {
         double weight = Math.min(1, seconds / AVERAGED_S);
         eventsPerS += weight * ((double) events / seconds - eventsPerS);
         lookupNanos += weight * ((lookups == 0 ? QUICK_LOOKUP_NANOS : (double) nanos / lookups) - lookupNanos);
-        reached = cutShort ? reached : (int) Math.min(Integer.MAX_VALUE, 2L * reached + 1);
         events = 0;
         lookups = 0;
         nanos = 0;
-        cutShort = false;
     }
 
     /**

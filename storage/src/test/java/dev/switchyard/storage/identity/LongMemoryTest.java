@@ -113,24 +113,19 @@ class LongMemoryTest {
     }
 
     @Test
-    void aSweepOfASlowDiskEndsInSecondsAndTheStoreSaysHowFarItGot() throws IOException {
+    void aSweepOfASlowDiskGoesAsFarAsWasPromisedAndRaisesThePriceOfTheNext() throws IOException {
         AtomicLong clock = new AtomicLong();
-        AtomicLong stepNanos = new AtomicLong(50_000_000);
         allowance = sweeping(Integer.MAX_VALUE);
-        var host = Model.host(() -> allowance, Runnable::run, () -> clock.addAndGet(stepNanos.get()));
+        var host = Model.host(() -> allowance, Runnable::run, () -> clock.addAndGet(50_000_000));
         try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
             Model.Entry first = fill(store, 1, 1024);
             fill(store, 15, 1024);
             double threads = store.holdings().threadsPerVolume();
-            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isZero();
-            assertThat(store.holdings().rememberedSinceS()).isEqualTo(8);
-
-            stepNanos.set(0);
-            fill(store, 1, 1024);
-            assertThat(store.holdings().threadsPerVolume()).isGreaterThan(4 * threads);
-            fill(store, 3, 1024);
             assertThat(store.holdings().rememberedSinceS()).isZero();
             assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(1024);
+
+            fill(store, 1, 1024);
+            assertThat(store.holdings().threadsPerVolume()).isGreaterThan(4 * threads);
         }
     }
 
