@@ -9,6 +9,7 @@
 **Fix.** Once a replica knows where its log ends, its machine drops what it has kept of later entries. A leader that still has them sends them again.
 
 **Left.** A merged file in the snapshot itself can reach past the log's end. It is not believed beyond that end, until the next start. So if the log was lost right back to its snapshot,
-a restart can still forget the first new events, and the lost ones in that file stay duplicates. This was only reasoned.
+a restart can still forget the first new events, and the lost ones in that file stay duplicates. To keep files that such a one overlaps would need a mark that travels in snapshots, and was not tried.
+`LongMemoryTest.aMergedFileThatReachesPastALostLogStillHidesNewIdentitiesFromTheNextStart` shows it in the store, as a failure that is expected.
 
 **Tests.** `LongMemoryTest.whatALogHasLostIsDroppedSoThatOtherEventsCanHaveItsIndexes`, and `LastCopyTest` for what the machine is told.

@@ -179,6 +179,34 @@ class LongMemoryTest {
         }
     }
 
+    /** A known issue. The build fails once it is mended: then assert the right count, and take it out of the README. */
+    @Test
+    void aMergedFileThatReachesPastALostLogStillHidesNewIdentitiesFromTheNextStart() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        long lastIndex;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            lastIndex = fill(store, 10, 10).index();
+            fill(store, 200, 10);
+            try (IdentitySnapshot files = store.snapshot(lastIndex)) {
+                files.writeTo(snapshot);
+            }
+        }
+        var other = new Model.Entry(
+                lastIndex + 1, new Model(77).append(100, true, 5).ids(), 10, 10, true, 16);
+        var host = Model.host(() -> allowance, Runnable::run);
+        try (DiskIdentityStore store =
+                DiskIdentityStore.open(root.resolve("a"), snapshot, lastIndex, lastIndex, host)) {
+            store.load(Runnable::run);
+            Model.apply(other, store);
+            assertThat(Model.count(store, other.ids(), other.timeS())).isEqualTo(100);
+        }
+        try (DiskIdentityStore store = open("a", snapshot, lastIndex)) {
+            Model.apply(other, store);
+            int found = Model.count(store, other.ids(), other.timeS());
+            assertThatThrownBy(() -> assertThat(found).isEqualTo(100)).isInstanceOf(AssertionError.class);
+        }
+    }
+
     private static Allowance sweeping(int volumes) {
         return new Allowance(Allowance.FOR_EVER_S, Long.MAX_VALUE, Long.MIN_VALUE, volumes);
     }
