@@ -19,10 +19,15 @@ and control repeats a finished one after each patch of the base. `patch --recomp
 finds its events. After a plain `patch` and with too short a log, the repair still copies what each build computed. That is what a plain patch does to the base's own windows, and no
 build can compute events that are gone.
 
+**A race in that fix.** The tester of the fixes, a model, sealed 11 a third time with one node that took 14 s to load the base's patch. The repair was repeated only after the base's fence, and
+a window sealed before that. Now `patch --recompute` holds the candidate's windows in the same entry, and the leader does so as soon as it sees a plain patch. The replay begins after the fence.
+The simulator's checker does not see this race: it accepts a sealed window with the base's rows up to a repair and the candidate's after it.
+
 **Rejected.** Having the base's recompute replace its guard rows at once. That would roll back a finished ramp between the two commands that fix a shared bug, and one version's
 hold would have to stop another's sealing.
 
 **Cost.** Such a repair reads the log again, once for each patch of the base, and the candidate's windows do not seal meanwhile. Lanes have one more role, which `status` shows as `guard`.
 
 **Test.** `GuardingTest`: `aRepairAfterTheBaseWasPatchedSealsOneBuildsRows`, `anOldGuardsRepairAfterBothWerePatchedSealsOneBuildsRows` and
-`anOldGuardsRepairFollowsAPatchOfTheBaseThoughNothingDiffersAfterIt`. `RecomputeRulesTest.aBaseIsRecomputedOnlyIfTheLogOutlastsTheWindowsThatItGuards`. The simulator catches the replay's removal.
+`anOldGuardsRepairFollowsAPatchOfTheBaseThoughNothingDiffersAfterIt`. `RecomputeRulesTest`: `aBaseIsRecomputedOnlyIfTheLogOutlastsTheWindowsThatItGuards` and
+`windowsWithCopiedRowsAreHeldFromABasesPatchUntilItsNewBuildHasReplayedThem`. The simulator catches the replay's removal.

@@ -215,6 +215,12 @@ public final class ControlState {
         return unfenced;
     }
 
+    /** Whether a patch of the version is loading, or its older builds may still commit. */
+    public boolean isChangingBuild(String name) {
+        JobVersion version = config.version(name);
+        return unfenced.contains(name) || (version != null && version.trial() != null);
+    }
+
     void setUnfenced(String version, boolean lacksFence) {
         List<String> next = new ArrayList<>(unfenced);
         next.remove(version);

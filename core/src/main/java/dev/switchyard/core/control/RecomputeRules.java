@@ -37,6 +37,7 @@ final class RecomputeRules {
             }
         }
         Outcome patched = versions.patch(patch);
+        holdCopiesOf(version, sealedS);
         if (state.isUpgraded()
                 && scope.replayAfterS() == null
                 && state.timeline.routing().newest().owners().containsKey(version)) {
@@ -45,6 +46,20 @@ final class RecomputeRules {
         }
         hold(version, patched.reply().path("build").asText(), like, scope, supersedes);
         return recomputing(patched, version);
+    }
+
+    /** At once, since the base's new build may add to those windows before the leader next looks. */
+    private void holdCopiesOf(String base, Map<String, Long> sealedS) {
+        for (GuardTerms terms : recomputes().activeGuards(sealedS)) {
+            LedgerOrder last = recomputes().lastOrder(terms.candidate());
+            if (terms.base().equals(base)
+                    && last != null
+                    && last.kind() == LedgerOrder.Kind.REPLACE
+                    && last.repairsOnly()
+                    && recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
+                repairOnly(terms, sealedS);
+            }
+        }
     }
 
     Outcome rollback(Change.Order order) {
@@ -104,7 +119,14 @@ final class RecomputeRules {
         String version = terms.candidate();
         String build = VersionRules.deployed(state.config, version).build().id();
         String model = VersionRules.deployed(state.config, terms.base()).build().id();
-        fence(terms.base(), model);
+        if (state.isChangingBuild(terms.base())) {
+            // With no build to credit, it is begun again once the base has settled.
+            var waits = new LedgerOrder.Reach(0, terms.number(), false, 0, null);
+            long epoch = give(LedgerOrder.hold(version, state.timeS(), build, terms.base(), null, waits));
+            state.note(
+                    actor, "recompute", "%s's windows wait for %s's new build".formatted(version, terms.base()), epoch);
+            return;
+        }
         Recomputes known = recomputes();
         long likeSinceS = likeSinceS(terms.base());
         var reach = new LedgerOrder.Reach(likeSinceS, terms.number(), false, 0, model);

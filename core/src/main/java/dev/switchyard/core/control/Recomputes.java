@@ -116,13 +116,14 @@ public record Recomputes(Timeline timeline, Settings settings) {
 
     /** Whether the guard's last repair only copied rows, and its base has been patched since. */
     public boolean hasCopiesOfOlderBuild(GuardTerms terms, Config config) {
-        Build running = config.builds().get(terms.base());
-        return running != null
+        JobVersion base = config.version(terms.base());
+        Build newest = base == null ? null : Objects.requireNonNullElse(base.trial(), base.build());
+        return newest != null
                 && ordersAfter(terms.number(), LedgerOrder.Kind.HOLD, terms.candidate()).stream()
                         .filter(hold -> hold.follows(terms))
                         .reduce((older, newer) -> newer)
                         .filter(hold ->
-                                hold.repairsOnly() && !hold.credited().build().equals(running.id()))
+                                hold.repairsOnly() && !hold.credited().build().equals(newest.id()))
                         .isPresent();
     }
 

@@ -32,7 +32,7 @@ public record LedgerOrder(
      * @param onlyGuard unless 0, only this guard's windows change, and the version keeps its own code
      * @param whole whether it covers every unsealed window of the version
      * @param supersedes the epoch of the unfinished recompute whose place it took; 0 if there was none
-     * @param modelBuild with {@code onlyGuard}, the build whose rows those windows get
+     * @param modelBuild with {@code onlyGuard}, the build whose rows those windows get; null while they wait for a new one
      */
     public record Reach(
             long likeSinceS,

@@ -42,6 +42,9 @@ record HoldReport(Recomputes known, LedgerSummary ledger, List<Status.Stuck> stu
         if (order.kind() == LedgerOrder.Kind.RELEASE) {
             return "its recompute is abandoned, and its windows seal once it has caught up in every log";
         }
+        if (order.repairsOnly() && Objects.requireNonNull(order.reach()).modelBuild() == null) {
+            return "its windows of the earlier ramp wait for the new build of " + order.like();
+        }
         long lagS = lagS(order.replayLane(epoch.number()));
         return "its unsealed windows are being computed again with build "
                 + order.credited().build()

@@ -58,7 +58,6 @@ final class RepairDriver {
     private Optional<Change> renewal(Recomputes known, LedgerSummary ledger) {
         return known.activeGuards(ledger.sealing().sealedS()).stream()
                 .filter(terms -> known.hasCopiesOfOlderBuild(terms, state.config)
-                        && !state.unfenced().contains(terms.base())
                         && !known.isUnderWay(terms.candidate(), ledger.epoch(), ledger.sealing()))
                 .findFirst()
                 .map(terms -> new Change.Repair(
@@ -98,6 +97,9 @@ final class RepairDriver {
     private boolean isReady(Epoch epoch, Recomputes known, LedgerSummary ledger, long nowMs) {
         LedgerOrder hold = Objects.requireNonNull(epoch.order());
         if (hold.kind() != LedgerOrder.Kind.HOLD || ledger.epoch() < epoch.number() || !runsNewBuild(hold, nowMs)) {
+            return false;
+        }
+        if (hold.repairsOnly() && state.isChangingBuild(Objects.requireNonNull(hold.like()))) {
             return false;
         }
         if (!ledger.sealing().holds().containsKey(hold.version())) {

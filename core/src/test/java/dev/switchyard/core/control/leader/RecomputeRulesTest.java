@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Patches, recomputes and waivers that meet each other. */
 class RecomputeRulesTest {
@@ -86,6 +88,40 @@ class RecomputeRulesTest {
         assertThat(rig.refused(patch("2", true))).contains("v1 guards v2's windows", "retention --log");
         rig.done(new Command.SetRetention(100L, Map.of()));
         rig.done(patch("2", true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void windowsWithCopiedRowsAreHeldFromABasesPatchUntilItsNewBuildHasReplayedThem(boolean recompute) {
+        rig.done(PLAN);
+        rig.runUntil(() -> rig.ramp().phase() == Phase.COMPLETE);
+        rig.done(new Command.Rollback());
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "10"), null));
+        rig.differingShare = 0.9;
+        rig.runUntil(() -> known().lastOrder("v2") != null && known().hold("v2") == null);
+        rig.worker = (node, ok) -> new WorkerReport(
+                ok.lane(),
+                ok.build(),
+                !(node.equals("n2") && ok.lane().version().equals("v1")),
+                null,
+                0,
+                List.of(),
+                0);
+
+        List<Outcome> replies = rig.send(patch("10", recompute));
+        rig.run(recompute ? 0 : 1);
+        long epoch = known().lastOrders().get("v2").number();
+        assertThat(known().hold("v2")).isNotNull();
+        rig.run(10);
+        assertThat(rig.state.unfenced()).contains("v1");
+        assertThat(known().lastOrders().get("v2").number()).isEqualTo(epoch);
+
+        rig.worker = (node, ok) -> ok;
+        rig.runUntil(() -> !replies.isEmpty() && known().hold("v2") == null);
+        LedgerOrder replaced = known().lastOrder("v2");
+        assertThat(replaced.replayAfterS()).isNotNull();
+        assertThat(replaced.credited().build())
+                .isEqualTo(replies.get(0).reply().path("build").asText());
     }
 
     @Test
