@@ -1,8 +1,10 @@
 package dev.switchyard.server.control;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.control.cluster.Charter;
@@ -11,6 +13,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.transport.Loops;
@@ -47,6 +50,7 @@ final class ControlLeaderHost {
     private final LedgerClient ledger;
     private final ChunkShelf shelf;
     private final ControlLeader leader;
+    private final LostDecisions lost;
     private final ScheduledExecutorService loop = Loops.start("control-leader");
     private final View.Writer writer = new View.Writer();
     private final Set<CompletableFuture<Bytes>> calls = ConcurrentHashMap.newKeySet();
@@ -71,6 +75,7 @@ final class ControlLeaderHost {
         this.replica = replica;
         this.ledger = ledger;
         this.shelf = shelf;
+        lost = new LostDecisions(replica);
         leader = new ControlLeader(charter, state, clock, this::append, Loops.nowMs());
         post(this::wake);
         askWhile(leader::watchesLedger, ASK_LEDGER_EVERY_MS, () -> askSummary(LEDGER_WAIT_MS));
@@ -103,6 +108,7 @@ final class ControlLeaderHost {
             if (objection != null) {
                 throw new RpcException(RpcException.Kind.DENIED, objection);
             }
+            lost.compare(view().position(), poll.has());
             Held call = new Held(poll.beat().member().name(), poll.has(), receivedMs, reply);
             if (view().isAheadOf(poll.has()) || asked.stream().anyMatch(status -> status.sinceMs() > receivedMs)) {
                 answer(call);
@@ -116,6 +122,11 @@ final class ControlLeaderHost {
     }
 
     CompletableFuture<Bytes> execute(Bytes body) {
+        if (lost.areCertain()) {
+            return CompletableFuture.completedFuture(Methods.pack(Outcome.refused(LostDecisions.WARNING)));
+        } else if (lost.areSuspected()) {
+            throw notLeader();
+        }
         Request request = Methods.unpack(body, Request.class);
         return serve(reply -> prepareFor(request.command())
                 .thenRun(() -> postFor(
@@ -216,8 +227,11 @@ final class ControlLeaderHost {
                         || (status.ledgerAnswered().isDone() && leader.heardAllSince(status.sinceMs(), nowMs))));
         List<Asked> ready = split.getOrDefault(true, List.of());
         if (!ready.isEmpty()) {
-            Bytes status =
-                    Methods.pack(leader.status(ready.get(ready.size() - 1).sinceMs(), nowMs));
+            Object report = leader.status(ready.get(ready.size() - 1).sinceMs(), nowMs);
+            Bytes status = Methods.pack(
+                    lost.areCertain()
+                            ? Json.MAPPER.<ObjectNode>valueToTree(report).put("degraded", LostDecisions.WARNING)
+                            : report);
             ready.forEach(each -> each.reply().complete(status));
             asked.removeIf(each -> each.reply().isDone());
         }
@@ -260,6 +274,9 @@ final class ControlLeaderHost {
     }
 
     private void append(Bytes entry, Runnable onDoubt) {
+        if (lost.forbid(entry)) {
+            return;
+        }
         replica.append(entry).whenComplete((nothing, failure) -> {
             if (failure != null) {
                 post(onDoubt);

@@ -143,7 +143,7 @@ class ControlPlaneTest {
         }
     }
 
-    private static Charter charter(String cluster) {
+    static Charter charter(String cluster) {
         return new Charter(
                 Charter.FORMAT,
                 cluster,
