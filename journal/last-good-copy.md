@@ -23,8 +23,8 @@ replica reads its snapshot once a day.
 
 If no peer can supply one for some seconds, a replica makes do: its machine starts from the damaged snapshot, provided that only tables of sealed history or identity files are damaged, which
 every read checks. A read that meets the damage takes that replica out again for a few seconds, so that another answers. It is never `current`, and offers nobody its snapshot. RocksDB
-does not compact meanwhile, since a compaction that met the damage would end all writes. That is enough to read every window and take a backup, but it is no repair.
-Merging two damaged histories window by window would be one, and was not built.
+does not compact meanwhile, since a compaction that met the damage would end all writes. That is enough to read every window and take a backup, and meanwhile the ledger
+[merges two damaged histories](bugs/family-2-one-file-costs-all-history.md) window by window.
 
 ## Set aside
 
@@ -39,3 +39,4 @@ and reports it to its peers' gates. Any leader that Raft could rightly elect has
 
 Comparing the log with the ledger's cursors was the first idea. But a new leader must take events while the ledger is down, and its first ticks erase the evidence. The mark also covers
 control and the ledger, and entries that no worker has read. It does not cover the last second, or the last half minute before a power cut, since it is not synced.
+That breaks no promise: two disks of one group that lose entries are already past what is survived. To cover it, each acknowledgement would need a second sync, to a file on the same disks.

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,7 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
 
     private static final byte[] FIRST_FORMAT = {1};
     private static final int BATCH_BYTES = 1 << 20;
-    private static final String SNAPSHOT_PREFIX = "sealed-";
+    static final String SNAPSHOT_PREFIX = "sealed-";
     private static final String TABLE_SUFFIX = ".sst";
     private static final long MIB = 1 << 20;
 
@@ -375,6 +376,14 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
 
     private void visit(byte[] from, byte[] until, Predicate<Bytes> visitor) {
         visitWithKeys(main, from, until, (key, value) -> visitor.test(value));
+    }
+
+    /** All of one kind of {@link SealedKeys}. */
+    void forEachOf(char kind, BiConsumer<byte[], Bytes> visitor) {
+        visitWithKeys(main, new byte[] {(byte) kind}, new byte[] {(byte) (kind + 1)}, (key, value) -> {
+            visitor.accept(key, value);
+            return true;
+        });
     }
 
     /** Goes on while the visitor returns true. */

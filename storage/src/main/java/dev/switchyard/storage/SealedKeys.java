@@ -7,6 +7,8 @@ import java.util.Arrays;
 
 /** The keys of sealed history. They are big-endian, so that byte order is number order. */
 final class SealedKeys {
+    static final char HEADER = 'H';
+    static final char ADJUSTMENT = 'A';
     static final byte[] FORMAT = {'F'};
     static final byte[] AFTER_POSITIONS = {'P' + 1};
 
@@ -16,7 +18,7 @@ final class SealedKeys {
 
     /** Headers lie apart from rows, so that a month of them fits in a few cached blocks. */
     static byte[] header(Window window) {
-        return windowKey('H', window, 0).array();
+        return windowKey(HEADER, window, 0).array();
     }
 
     static byte[] block(Window window, int bucket) {
@@ -68,7 +70,19 @@ final class SealedKeys {
     }
 
     static byte[] adjustment(byte[] key) {
-        return ByteBuffer.allocate(1 + key.length).put((byte) 'A').put(key).array();
+        return ByteBuffer.allocate(1 + key.length)
+                .put((byte) ADJUSTMENT)
+                .put(key)
+                .array();
+    }
+
+    static byte[] adjustmentOf(byte[] key) {
+        return Arrays.copyOfRange(key, 1, key.length);
+    }
+
+    static Window windowOf(byte[] key) {
+        ByteBuffer in = ByteBuffer.wrap(key).position(1);
+        return new Window(in.getLong(), ordered(in.getLong()));
     }
 
     private static ByteBuffer windowKey(char kind, Window window, int moreBytes) {

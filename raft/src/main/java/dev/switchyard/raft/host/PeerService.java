@@ -70,6 +70,11 @@ record PeerService(HostContext context, RatisHost host) {
             return CompletableFuture.completedFuture(
                     Json.encode(replica(group).keeper().sound()));
         });
+        port.register(Peers.ANY_SNAPSHOT, body -> {
+            GroupId group = Json.decode(body, Peers.Question.class).group();
+            return CompletableFuture.completedFuture(Json.encode(
+                    new Peers.SoundSnapshot(replica(group).serving().snapshots().latest())));
+        });
         port.register(
                 Peers.READ_SNAPSHOT,
                 body -> context.inBackground(() -> {

@@ -47,6 +47,7 @@ final class RatisReplica {
     private final Custodian custodian;
     private final Restorer restorer;
     private final SnapshotScrub scrub;
+    private final Salvage salvage;
     private final SnapshotFetcher fetcher = new SnapshotFetcher(this);
     private final SnapshotKeeper keeper = new SnapshotKeeper(this);
     private final Replica handle = new ReplicaHandle(this);
@@ -75,6 +76,7 @@ final class RatisReplica {
         troubles = new Troubles(folder.group());
         custodian = new Custodian(this, folder);
         restorer = new Restorer(folder, snapshots, driver);
+        salvage = new Salvage(this, driver, snapshots);
         scrub = new SnapshotScrub(snapshots, System::nanoTime);
         gate = new Gate(identity.id(), identity.members());
         promises = host.promisesOf(folder.group(), identity.id());
@@ -344,6 +346,10 @@ final class RatisReplica {
 
     Restorer restorer() {
         return restorer;
+    }
+
+    Salvage salvage() {
+        return salvage;
     }
 
     SnapshotScrub scrub() {

@@ -127,7 +127,9 @@ final class SnapshotFetcher {
             }
         }
         failedMends.incrementAndGet();
-        throw failure;
+        if (!replica.salvage().attempt(engine)) {
+            throw failure;
+        }
     }
 
     private void mendFrom(Engine engine, String node) throws IOException {

@@ -33,7 +33,7 @@ final class SnapshotKeeper {
     CompletableFuture<Void> trim(long index, Replica.SnapshotWriter writer) {
         Engine engine = replica.running();
         // Until its files are checked, the log may be needed to rebuild one.
-        if (index <= engine.snapshots().last().index() || !engine.loading().isDone()) {
+        if (index <= engine.snapshots().last().index() || !engine.loading().isDone() || isSalvaged(engine)) {
             return CompletableFuture.completedFuture(null);
         }
         return HostContext.attempt(() -> beginTrim(engine, index, writer)).whenComplete((done, failure) -> {
@@ -45,6 +45,12 @@ final class SnapshotKeeper {
                 }
             }
         });
+    }
+
+    /** Whether this replica or a peer is reading its damaged snapshot, which a new one would delete. */
+    private boolean isSalvaged(Engine engine) {
+        return engine.snapshots().damagedFile() != null
+                && (replica.salvage().isUnderWay() || engine.snapshots().isBeingCopied());
     }
 
     private CompletableFuture<Void> beginTrim(Engine engine, long index, Replica.SnapshotWriter writer)

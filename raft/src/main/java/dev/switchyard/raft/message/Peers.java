@@ -26,6 +26,7 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     public static final int HOLD = 10;
     public static final int PING = 12;
     public static final int SOUND_SNAPSHOT = 13;
+    public static final int ANY_SNAPSHOT = 14;
 
     // These carry incarnations. Their earlier forms had 1, 2, 3 and 11, which stay unused.
     public static final int APPEND = 16;
@@ -77,7 +78,16 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
 
     /** Fails if that node knows its snapshot to be damaged. */
     public CompletableFuture<SoundSnapshot> soundSnapshot(String node, GroupId group) {
-        return call(node, SOUND_SNAPSHOT, PROMPT, Json.encode(new Question(group)))
+        return snapshot(node, SOUND_SNAPSHOT, group);
+    }
+
+    /** Also one that is damaged. */
+    public CompletableFuture<SoundSnapshot> anySnapshot(String node, GroupId group) {
+        return snapshot(node, ANY_SNAPSHOT, group);
+    }
+
+    private CompletableFuture<SoundSnapshot> snapshot(String node, int method, GroupId group) {
+        return call(node, method, PROMPT, Json.encode(new Question(group)))
                 .thenApply(reply -> Json.decode(reply, SoundSnapshot.class));
     }
 

@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /** Pulls a peer's snapshot into a draft, and checks it. It blocks. */
@@ -33,6 +34,11 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
     }
 
     public Path run() throws IOException {
+        return run(name -> false);
+    }
+
+    /** @param unchecked names the files that are taken as they come */
+    public Path run(Predicate<String> unchecked) throws IOException {
         Path draft = snapshots.newDraft();
         try {
             long missingBytes = offer.manifest().files().stream()
@@ -46,7 +52,7 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
                 if (missingBytes > draft.toFile().getUsableSpace() - reserveBytes) {
                     throw new NoRoomException(wantedBytes);
                 }
-                copy(part, Snapshots.filesIn(draft));
+                copy(part, Snapshots.filesIn(draft), !unchecked.test(part.name()));
                 missingBytes -= part.size();
             }
             return draft;
@@ -56,7 +62,7 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
         }
     }
 
-    private void copy(Manifest.Part part, Path folder) throws IOException {
+    private void copy(Manifest.Part part, Path folder, boolean checked) throws IOException {
         Path file = folder.resolve(part.name());
         CRC32C crc = new CRC32C();
         long size = 0;
@@ -70,6 +76,9 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
                 crc.update(chunk.array(), chunk.offset(), chunk.length());
                 size += chunk.length();
             }
+        }
+        if (!checked) {
+            return;
         }
         if (!part.matches(size, crc.getValue())) {
             read(part, SUSPECT).join();

@@ -110,6 +110,27 @@ class LastCopyTest {
         hosts.assertAllHeldBy(ABC);
     }
 
+    @Test
+    void snapshotsThatAreAllDamagedInDifferentPlacesMendEachOther() throws IOException {
+        for (int i = 0; i < ABC.size(); i++) {
+            hosts.machine(ABC.get(i)).trimKeeping(3 + i).join();
+        }
+        hosts.stopAll();
+        for (int i = 0; i < ABC.size(); i++) {
+            String name = ABC.get(i);
+            byte[] bulk = Files.readAllBytes(bulkOf(name));
+            bulk[i] = 1;
+            Files.write(bulkOf(name), bulk);
+            hosts.hindrances(name).checksBulk = true;
+            hosts.hindrances(name).bearsDamage = true;
+            hosts.hindrances(name).salvages = true;
+        }
+        startAll();
+
+        hosts.append(3, 100);
+        hosts.assertAllHeldBy(ABC);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"manifest", "files/bulk"})
     void aSnapshotThatCannotBeOpenedStopsTheNodeAndIsLeftAlone(String name) throws Exception {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Replica;
-import dev.switchyard.raft.ReplicatedMachine;
+import dev.switchyard.raft.Salvageable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps every entry's text, and the calls that it got. */
-final class ListMachine implements ReplicatedMachine {
+final class ListMachine implements Salvageable {
     static final String FILE = "entries";
     private static final int BULK_BYTES = 2_500_000;
 
@@ -48,6 +48,7 @@ final class ListMachine implements ReplicatedMachine {
 
         volatile byte bulkByte;
         volatile boolean bearsDamage;
+        volatile boolean salvages;
     }
 
     ListMachine(Replica replica, Hindrances hindrances) {
@@ -71,6 +72,23 @@ final class ListMachine implements ReplicatedMachine {
     @Override
     public boolean bearsDamage(String fileName) {
         return hindrances.bearsDamage && fileName.equals("bulk");
+    }
+
+    @Override
+    public boolean canSalvage(long index) {
+        return hindrances.salvages;
+    }
+
+    /** A sound bulk is all zeros, so a bit is good wherever either has none. */
+    @Override
+    public void salvage(Path own, Path peers, Path into) throws IOException {
+        byte[] bulk = Files.readAllBytes(own.resolve("bulk"));
+        byte[] theirs = Files.readAllBytes(peers.resolve("bulk"));
+        for (int i = 0; i < bulk.length; i++) {
+            bulk[i] &= theirs[i];
+        }
+        Files.write(into.resolve("bulk"), bulk);
+        Files.createLink(into.resolve(FILE), own.resolve(FILE));
     }
 
     @Override

@@ -14,7 +14,7 @@ import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
-import dev.switchyard.raft.ReplicatedMachine;
+import dev.switchyard.raft.Salvageable;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.Readers;
@@ -22,6 +22,7 @@ import dev.switchyard.server.runtime.ReplicaLog;
 import dev.switchyard.storage.DiskRowFiles;
 import dev.switchyard.storage.Folders;
 import dev.switchyard.storage.RocksSealedStore;
+import dev.switchyard.storage.SealedSalvage;
 import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs one replica of the ledger, or of one of its shards, on its own thread. */
-final class LedgerMachine implements ReplicatedMachine {
+final class LedgerMachine implements Salvageable {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
     private static final long REVIEW_EVERY_MS = 1_000;
     private static final long LOOK_MS = 50;
@@ -79,6 +80,8 @@ final class LedgerMachine implements ReplicatedMachine {
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
     private boolean looking;
+    /** A snapshot from this entry on holds no part of a window, as one from the middle of a restore may. */
+    private volatile long wholeFromIndex = Long.MAX_VALUE;
 
     LedgerMachine(GroupId group, Path folder, Replica replica, Shared node) {
         this.group = group;
@@ -121,6 +124,23 @@ final class LedgerMachine implements ReplicatedMachine {
     @Override
     public void restoreDamaged(Path snapshot, long index) {
         restore(snapshot, () -> RocksSealedStore.openDamaged(folder, snapshot));
+        loop.await(() -> noteIfWhole(index));
+    }
+
+    private void noteIfWhole(long index) {
+        if (!node.charter.awaitsRestore() || state().reads().restoreProgress().done()) {
+            wholeFromIndex = Math.min(wholeFromIndex, index);
+        }
+    }
+
+    @Override
+    public boolean canSalvage(long index) {
+        return index >= wholeFromIndex;
+    }
+
+    @Override
+    public void salvage(Path own, Path peers, Path into) throws IOException {
+        SealedSalvage.run(own, peers, into);
     }
 
     private void restore(@Nullable Path snapshot, History history) {
@@ -171,6 +191,7 @@ final class LedgerMachine implements ReplicatedMachine {
     /** It only takes hold of the state here. Writing it, and the flush of sealed history, would keep reads waiting. */
     private void snapshot(long index) {
         Open current = Objects.requireNonNull(open);
+        noteIfWhole(index);
         List<Bytes> frames = new ArrayList<>();
         current.state.write(frames::add);
         snapshots.restart(current.state.timeS(), LedgerSnapshot.unpackedBytes(frames));
