@@ -13,9 +13,12 @@
 **Fix.** It computes only the backfills again, and adds them to the sealed rows and to any adjustments from a backup. It uses the recompute's build, or the version whose code that had, and else whoever a new backfill would go to.
 Every backfill in the version's buckets counts, whoever computed it. Logs are not trimmed from a recompute's start until its backfills are done (`LogForMending`), and a failure that lasts shows in `status`.
 
+A third tester broke that twice. The candidate computed a guarded window's backfills with no guard looking, and billed 1,000 for 1. Now the base computes all but the meters that may differ, even within a tolerance.
+And a `restate` of some minutes, whose node had died, kept the hour around them waiting for good. The cluster now yields only to a run that takes the same window.
+
 **Other ways.** Keeping the recompute's build would need its jar kept, and a gap in the fence against old builds. Correcting at once, before the seal, cannot take back a maximum.
 
 **Cost.** After `patch --jar --recompute` and then a plain patch, the backfills get the later build, as one that came then would. A recompute holds the log until its windows with backfills seal.
-One that takes a guard's rows is accepted with a log that is too short already. If that guard allowed differences, its backfills then wait for `restate --abandon`.
+One that takes a guard's rows is accepted with a log that is too short already. If that guard allowed differences, its backfills then wait for `restate --abandon`, and `status` says why. Refusing it would also refuse every such rollback that has no backfill.
 
 **Tests.** `RecomputedBackfillsTest`, `FenceTest` and `LogForMendingTest`.

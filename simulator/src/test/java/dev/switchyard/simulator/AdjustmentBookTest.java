@@ -93,6 +93,17 @@ class AdjustmentBookTest {
     }
 
     @Test
+    void mendingAWindowYieldsOnlyToARunThatRestatesThatWindow() {
+        Window minute = new Window(60, HOUR.startS());
+        take(List.of(
+                RestateRuns.beginning(1, minute, "v1", "v1-b0", false),
+                RestateRuns.beginning(2, minute, "v1", "v1-b0", true),
+                RestateRuns.beginning(3, HOUR, "v2", "v2-b1", true)));
+
+        assertThat(new RestateRuns(store).all()).extracting(RestateRuns.Run::id).containsExactly(1L, 3L);
+    }
+
+    @Test
     void theAdjustmentsAreWholeOnlyUpToAPositionAtWhichNothingWasUnfinished() {
         take(backfill(5, 1, row("a", Aggregate.SUM, 1), WHOLE));
         take(List.of(RestatedSpans.beginningAPiece(HOUR.startS(), HOUR.endS())));

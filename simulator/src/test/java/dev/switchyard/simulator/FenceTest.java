@@ -10,6 +10,7 @@ import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
@@ -104,11 +105,26 @@ class FenceTest {
         assertThat(menderOf(stale, "v1-b0")).isEqualTo("v1");
     }
 
+    @Test
+    void inAGuardedWindowTheBaseComputesAllButTheMetersThatMayDiffer() {
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", 0, List.of("new"));
+        timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), guard, null, SETTINGS);
+        Window later = new Window(2, WINDOW.startS() + 100);
+        StaleBackfills.Stale stale = new StaleBackfills.Stale(3, later, BucketSet.ALL, "v2", "v2-b1", null);
+
+        assertThat(stale.menders(deployed("v1-b0", "v2-b1"), timeline.routing()))
+                .extracting(share -> share.version()
+                        + Stream.of("old", "new").filter(share.meters()).toList())
+                .containsExactly("v1[old]", "v2[new]");
+    }
+
     private String menderOf(StaleBackfills.Stale stale, String... builds) {
-        return stale.mender(
-                Stream.of(builds)
-                        .collect(Collectors.toMap(id -> id.substring(0, 2), id -> new Build(id, null, Map.of()))),
-                timeline.routing());
+        return stale.menders(deployed(builds), timeline.routing()).get(0).version();
+    }
+
+    private static Map<String, Build> deployed(String... builds) {
+        return Stream.of(builds)
+                .collect(Collectors.toMap(id -> id.substring(0, 2), id -> new Build(id, null, Map.of())));
     }
 
     private void recompute() {

@@ -19,8 +19,16 @@ public record RestateRuns(SortedStore store) {
      * @param yields whether the cluster began it by itself, so that it must not end an operator's
      */
     public record Run(long id, long fromS, long untilS, String build, boolean yields) {
+        /** One that yields has a single window, and leaves its rows as they are, which an operator's of any build does not. */
         private boolean clashesWith(Run other) {
+            if (yields || other.yields) {
+                return (yields && isWithin(other)) || (other.yields && other.isWithin(this));
+            }
             return fromS < other.untilS && other.fromS < untilS && !build.equals(other.build);
+        }
+
+        private boolean isWithin(Run other) {
+            return other.fromS <= fromS && untilS <= other.untilS;
         }
     }
 

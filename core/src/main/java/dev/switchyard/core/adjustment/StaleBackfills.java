@@ -30,6 +30,9 @@ public record StaleBackfills(SortedStore store) {
     /** Stands for an epoch of an earlier cluster. */
     private static final long INHERITED = -1;
 
+    /** A version, and the meters that it computes. */
+    public record Share(String version, Predicate<String> meters) {}
+
     /**
      * @param epoch that of the recompute
      * @param buckets those that have such backfills
@@ -43,11 +46,20 @@ public record StaleBackfills(SortedStore store) {
             String version,
             @Nullable String build,
             @Nullable String like) {
-        /**
-         * The version that is to compute them: one with the recompute's code if there still is one, and else the one that
-         * a new backfill would go to.
-         */
-        public String mender(Map<String, Build> deployed, Routing routing) {
+        /** Who is to compute them. No guard sees that, so in a guarded window the base computes all that must match it. */
+        public List<Share> menders(Map<String, Build> deployed, Routing routing) {
+            String own = mender(deployed, routing);
+            GuardTerms guard = routing.guardOf(window.startS());
+            if (guard == null || !guard.candidate().equals(version) || !deployed.containsKey(guard.base())) {
+                return List.of(new Share(own, meter -> true));
+            }
+            Predicate<String> exempt = guard.expectDiff()::contains;
+            Share base = new Share(guard.base(), exempt.negate());
+            return guard.expectDiff().isEmpty() ? List.of(base) : List.of(base, new Share(own, exempt));
+        }
+
+        /** A version with the recompute's code if there still is one, and else the one that a new backfill would go to. */
+        private String mender(Map<String, Build> deployed, Routing routing) {
             Build own = deployed.get(version);
             if (like != null
                     && deployed.containsKey(like)
@@ -84,10 +96,11 @@ public record StaleBackfills(SortedStore store) {
             Predicate<Stale> same = old -> old.window.equals(window) && old.version.equals(order.version());
             GuardTerms guard = routing.guardOf(window.startS());
             boolean everyWindow = reach.onlyGuard() == 0;
+            boolean reached = everyWindow || (guard != null && order.follows(guard));
+            boolean outdated =
+                    everyWindow ? !wasCompared(window, order, guard) : order.outdatesGuardAt(window.startS());
             // One that is listed already must now follow this recompute.
-            boolean stale = all().stream().anyMatch(same)
-                    ? everyWindow || (guard != null && order.follows(guard))
-                    : everyWindow && !wasCompared(window, order, guard);
+            boolean stale = reached && (outdated || all().stream().anyMatch(same));
             if (stale && !Sealing.covers(order.sealedS(), window, routing, settings)) {
                 list().removeIf(same);
                 list().add(new Stale(

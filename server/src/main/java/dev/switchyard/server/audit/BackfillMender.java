@@ -3,10 +3,8 @@ package dev.switchyard.server.audit;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
-import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
-import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.runtime.LastingFailures;
@@ -16,7 +14,6 @@ import dev.switchyard.transport.GroupCaller;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -74,7 +71,7 @@ public final class BackfillMender implements AutoCloseable {
         for (StaleBackfills.Stale stale :
                 waiting.stream().filter(cut.due()::contains).toList()) {
             try {
-                mend(stale);
+                Restatement.mend(node, stale);
             } catch (RuntimeException e) {
                 causes.add(stale.window() + ": " + Futures.cause(e).getMessage());
             }
@@ -92,16 +89,6 @@ public final class BackfillMender implements AutoCloseable {
                 .filter(epoch -> epoch.number() > mendedEpoch)
                 .map(Epoch::order)
                 .anyMatch(order -> order != null && order.kind() == LedgerOrder.Kind.REPLACE);
-    }
-
-    private void mend(StaleBackfills.Stale stale) {
-        Map<String, Build> builds = node.link().builds();
-        String version = stale.mender(builds, node.link().timeline().routing());
-        Build build = builds.get(version);
-        if (build == null) {
-            throw new Problem(409, version + " is retired");
-        }
-        Restatement.mend(node, stale, version, build);
     }
 
     @Override

@@ -27,9 +27,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds how some sealed windows, computed again by one build, differ from their adjusted totals. It blocks its thread. */
 final class Recount {
@@ -45,10 +47,20 @@ final class Recount {
     private final String version;
     private final Build build;
     private final boolean onlyBackfills;
+    private final Predicate<String> meters;
 
-    /** @param onlyBackfills whether the windows' own rows, and adjustments from a backup, are taken as they are */
-    Recount(Restatement.Services node, List<Long> sizesS, String version, Build build, boolean onlyBackfills) {
-        this.onlyBackfills = onlyBackfills;
+    /**
+     * @param mended if set, only the backfills of these meters are computed again. The windows' own rows, and adjustments
+     *     from a backup, are taken as they are.
+     */
+    Recount(
+            Restatement.Services node,
+            List<Long> sizesS,
+            String version,
+            Build build,
+            @Nullable Predicate<String> mended) {
+        onlyBackfills = mended != null;
+        meters = mended == null ? meter -> true : mended;
         this.sizesS = sizesS;
         this.node = node;
         this.version = version;
@@ -136,7 +148,8 @@ final class Recount {
                             .filter(block -> block.position() <= cut.inheritedPosition())
                             .forEach(block -> wanted.addAll(block.rows()));
                 }
-                Bytes changed = RowDifference.between(adjusted, wanted);
+                Bytes changed =
+                        RowReader.rowsWhere(row -> meters.test(row.meter()), RowDifference.between(adjusted, wanted));
                 changed = piece.rows.cutsMeters() ? withoutMembers(changed, cutMeters) : changed;
                 for (AdjustmentBlock block : AdjustmentBlock.restated(window, version, changed, wanted)) {
                     found.add(block);

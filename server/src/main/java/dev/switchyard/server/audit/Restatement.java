@@ -35,6 +35,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,45 +89,56 @@ final class Restatement {
     private long count;
     private boolean hasOffered;
 
+    /** @param mended null unless it mends stale backfills; then the meters that it takes */
     private Restatement(
             Services node,
             Window whole,
-            List<Long> sizesS,
             String version,
             Build build,
             boolean dryRun,
-            boolean marksSpan) {
+            @Nullable Predicate<String> mended) {
         this.whole = whole;
-        this.marksSpan = marksSpan;
+        marksSpan = mended == null;
         this.node = node;
         this.version = version;
         this.build = build;
         this.dryRun = dryRun;
         settings = node.settings;
         adjustments = node.ledger.adjustments();
-        recount = new Recount(node, sizesS, version, build, !marksSpan);
+        recount = new Recount(node, marksSpan ? settings.windowsS() : List.of(whole.sizeS()), version, build, mended);
     }
 
     /** Computes only the backfills again, of that one window and those buckets. */
-    static void mend(Services node, StaleBackfills.Stale stale, String version, Build build) {
-        Window window = stale.window();
-        Restatement one = new Restatement(node, window, List.of(window.sizeS()), version, build, false, false);
-        one.check();
-        one.asARun(() -> {
+    static void mend(Services node, StaleBackfills.Stale stale) {
+        Map<String, Build> deployed = node.link.builds();
+        Map<String, String> used = new HashMap<>();
+        for (StaleBackfills.Share share :
+                stale.menders(deployed, node.link.timeline().routing())) {
+            Build build = deployed.get(share.version());
+            if (build == null) {
+                throw new Problem(409, share.version() + " is retired");
+            }
+            new Restatement(node, stale.window(), share.version(), build, false, share.meters()).mend(stale);
+            used.put(share.version(), build.id());
+        }
+        node.ledger.adjustments().offer(stale.mended(used)).join();
+    }
+
+    private void mend(StaleBackfills.Stale stale) {
+        check();
+        asARun(() -> {
             // An operator may have restated it since it was listed.
-            if (one.cut().due().contains(stale)) {
-                one.restateOrSplit(new Piece(window, stale.buckets(), RowShare.ALL));
-                if (one.leftOut != null) {
-                    throw new Problem(409, one.leftOut + " has too many members to restate on this node");
-                }
-                one.offer(stale.mended(Map.of(version, build.id())));
+            if (cut().due().contains(stale)) {
+                restateOrSplit(new Piece(whole, stale.buckets(), RowShare.ALL));
             }
         });
+        if (leftOut != null) {
+            throw new Problem(409, leftOut + " has too many members to restate on this node");
+        }
     }
 
     static RestateReport run(Services node, Window asked, String version, Build build, boolean dryRun) {
-        Function<Window, Restatement> of =
-                span -> new Restatement(node, span, node.settings.windowsS(), version, build, dryRun, true);
+        Function<Window, Restatement> of = span -> new Restatement(node, span, version, build, dryRun, null);
         List<Restaters.Span> earlier = node.ledger.adjustments().cut().join().restaters();
         return of.apply(RestateBounds.widened(
                         asked,
