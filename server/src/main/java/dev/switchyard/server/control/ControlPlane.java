@@ -169,7 +169,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         }
         poller.start();
         pauses.scheduleWithFixedDelay(seen::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
-        disk.scheduleWithFixedDelay(steward::rejoin, 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
+        disk.scheduleWithFixedDelay(
+                () -> steward.rejoin(moved.isAccepted()), 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(() -> jars.keepOnly(builds().values()), 1, 1, TimeUnit.HOURS);
         return copy.known().copy();
     }

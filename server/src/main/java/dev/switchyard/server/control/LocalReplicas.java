@@ -105,11 +105,15 @@ final class LocalReplicas {
         }
     }
 
-    /** Asks for each replica that this node should hold and does not, and tells those at the gate where their groups are. */
-    void rejoin() {
+    /**
+     * Asks for each replica that this node should hold and does not, and tells those at the gate where their groups are.
+     *
+     * @param accepted whether peers call this node at an address that the roster lacks. Their gates wait for its replicas.
+     */
+    void rejoin(boolean accepted) {
         Roster roster = copy.get().roster();
         String self = config.self().name();
-        if (isSeated(roster)) {
+        if (isSeated(roster) || (accepted && copy.known().isDone())) {
             Map<GroupId, Replica> held = replicas();
             Births births = roster.births();
             roster.groupsOn(self).stream()

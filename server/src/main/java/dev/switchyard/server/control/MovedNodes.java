@@ -43,6 +43,8 @@ final class MovedNodes {
     /** The seeds, and where others have found moved nodes. Two that have both moved meet that way. */
     private final Set<String> leads = ConcurrentHashMap.newKeySet();
 
+    private volatile long acceptedUntilMs = Long.MIN_VALUE;
+
     MovedNodes(
             Member self,
             List<String> seeds,
@@ -81,7 +83,19 @@ final class MovedNodes {
                 .distinct()
                 .filter(peer -> !peer.equals(self.peerAddress()))
                 .forEach(peer -> rpc.call(peer, Methods.MOVED, ANNOUNCE_TIMEOUT, Methods.pack(self))
-                        .thenAccept(reply -> leads.addAll(List.of(Methods.unpack(reply, String[].class)))));
+                        .thenAccept(reply -> learn(List.of(Methods.unpack(reply, String[].class)))));
+    }
+
+    private void learn(List<String> found) {
+        leads.addAll(found);
+        if (found.contains(self.peerAddress())) {
+            acceptedUntilMs = nowMs.getAsLong() + BELIEVED_MS;
+        }
+    }
+
+    /** Whether a peer has lately found nobody at this node's seat, and calls it here instead. */
+    boolean isAccepted() {
+        return nowMs.getAsLong() < acceptedUntilMs;
     }
 
     /** Takes an announcement, and answers with the addresses of all that have moved. */

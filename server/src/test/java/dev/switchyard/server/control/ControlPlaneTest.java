@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,7 @@ class ControlPlaneTest {
     private final BlockingQueue<GroupId> rejoined = new LinkedBlockingQueue<>();
     private final Map<Integer, RpcHandler> handlers = new HashMap<>();
     private volatile View peersKnow;
+    private volatile List<String> peersCall = List.of();
     private volatile Duration commandTimeout;
     private boolean crashWhileFounding;
 
@@ -135,6 +137,19 @@ class ControlPlaneTest {
     }
 
     @Test
+    void anEmptyDiskAtANewAddressRebuildsItsReplicasOnlyOnceAPeerCallsItThere() throws Exception {
+        ControlState state = ControlState.founding(charter("a"));
+        state.apply(new Change.Joined(List.of(new Member("n0", "before", 7400, null))));
+        peersKnow = new View(state.config(), state.roster(), state.timeline());
+
+        try (ControlPlane plane = start("a", false)) {
+            assertThat(rejoined.poll(1_500, TimeUnit.MILLISECONDS)).isNull();
+            peersCall = List.of(plane.peerAddress("n0"));
+            assertThat(rejoined.poll(20, TimeUnit.SECONDS)).isEqualTo(GroupId.CONTROL);
+        }
+    }
+
+    @Test
     void aRecomputeIsGivenLongerThanControlHoldsItsAnswer() throws Exception {
         try (ControlPlane plane = start("a", false)) {
             plane.execute(new Command.Rollback(true), new Grant("ana", Grant.Role.OPERATE, null), 0)
@@ -195,6 +210,9 @@ class ControlPlaneTest {
     private final class Peers implements Rpc {
         @Override
         public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
+            if (method == Methods.MOVED) {
+                return CompletableFuture.completedFuture(Methods.pack(peersCall));
+            }
             return method == Methods.PEEK && peersKnow != null
                     ? CompletableFuture.completedFuture(new View.Writer()
                             .update(peersKnow, Methods.unpack(body[0], View.Position.class))

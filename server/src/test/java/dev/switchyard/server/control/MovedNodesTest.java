@@ -70,6 +70,8 @@ class MovedNodesTest {
         start(NEW_B);
         pass(2 * MovedNodes.BELIEVED_MS);
 
+        assertThat(running.get(NEW_B).isAccepted()).isFalse();
+        assertThat(running.get(NEW_C).isAccepted()).isTrue();
         assertThat(a.addressOf(B)).isEqualTo(B.peerAddress());
         assertThat(a.addressOf(C)).isEqualTo(NEW_C.peerAddress());
     }

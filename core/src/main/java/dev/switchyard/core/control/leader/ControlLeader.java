@@ -34,10 +34,12 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Partitioner;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -73,6 +75,9 @@ public final class ControlLeader {
     private final CommandDesk desk;
     private final Change.Barrier barrier;
     private final Map<String, Member> joining = new TreeMap<>();
+    /** The nodes that have called from elsewhere, so that their seats' addresses are free. Two may have swapped. */
+    private final Set<String> leftTheirSeats = new HashSet<>();
+
     private final Map<String, List<ReplicaInstruction>> errands = new HashMap<>();
     private @Nullable LedgerSummary ledger;
     private long ledgerAtMs;
@@ -153,8 +158,12 @@ public final class ControlLeader {
                 return "a node named " + member.name() + " runs at "
                         + seat.member().peerAddress() + "; pick another name";
             }
+            if (seat != null) {
+                leftTheirSeats.add(member.name());
+            }
             for (Member other : state.roster.members()) {
                 if (other.peerAddress().equals(member.peerAddress())
+                        && !leftTheirSeats.contains(other.name())
                         && !other.name().equals(member.name())) {
                     return member.peerAddress() + " belongs to " + other.name()
                             + "; start under that name, or remove it first";
@@ -166,6 +175,7 @@ public final class ControlLeader {
         if (!seat.started()) {
             joining.put(member.name(), member);
         }
+        leftTheirSeats.remove(member.name());
         census.hear(beat, receivedMs);
         // At once, so that it is on its way to the log before status can show it.
         builds.lateUses(beat).forEach(this::propose);
