@@ -13,8 +13,9 @@
 **Fix.** It computes only the backfills again, and adds them to the sealed rows and to any adjustments from a backup. It uses the recompute's build, or the version whose code that had, and else whoever a new backfill would go to.
 Every backfill in the version's buckets counts, whoever computed it. Logs are not trimmed from a recompute's start until its backfills are done (`LogForMending`), and a failure that lasts shows in `status`.
 
-A third tester broke that twice. The candidate computed a guarded window's backfills with no guard looking, and billed 1,000 for 1. Now the base computes all but the meters that may differ, even within a tolerance.
+A third tester broke that in four ways. The candidate computed a guarded window's backfills with no guard looking, and billed 1,000 for 1. Now the base computes all but the meters that may differ, even within a tolerance.
 And a `restate` of some minutes, whose node had died, kept the hour around them waiting for good. The cluster now yields only to a run that takes the same window.
+The version whose code the recompute had was used even after a patch of its own; now only the base is. And `restate --abandon` gave up open windows too, which it now refuses.
 
 **Other ways.** Keeping the recompute's build would need its jar kept, and a gap in the fence against old builds. Correcting at once, before the seal, cannot take back a maximum.
 

@@ -103,6 +103,8 @@ class FenceTest {
         assertThat(menderOf(stale, "v1-b0", "v2-b2", "v3-b0")).isEqualTo("v3");
         assertThat(menderOf(stale, "v1-b0", "v2-b2")).isEqualTo("v2");
         assertThat(menderOf(stale, "v1-b0")).isEqualTo("v1");
+        give(LedgerOrder.fence("v3", timeline.timeS(), "v3-b1"));
+        assertThat(menderOf(stale, "v1-b0", "v2-b2", "v3-b1")).isEqualTo("v2");
     }
 
     @Test

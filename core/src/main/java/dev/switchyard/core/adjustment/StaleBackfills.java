@@ -61,12 +61,33 @@ public record StaleBackfills(SortedStore store) {
         /** A version with the recompute's code if there still is one, and else the one that a new backfill would go to. */
         private String mender(Map<String, Build> deployed, Routing routing) {
             Build own = deployed.get(version);
-            if (like != null
-                    && deployed.containsKey(like)
-                    && (own == null || !own.id().equals(build))) {
+            if (own != null && own.id().equals(build)) {
+                return version;
+            }
+            String base = BackfillStep.baseOf(routing, deployed.keySet());
+            if (like != null && deployed.containsKey(like) && (like.equals(base) || !wasPatchedSince(like, routing))) {
                 return like;
             }
-            return own != null ? version : BackfillStep.baseOf(routing, deployed.keySet());
+            return own != null ? version : base;
+        }
+
+        /** Since the recompute began, which is when it took that version's code. */
+        private boolean wasPatchedSince(String model, Routing routing) {
+            boolean patched = false;
+            for (Epoch each : routing.epochs()) {
+                LedgerOrder order = each.order();
+                if (order != null
+                        && order.kind() == LedgerOrder.Kind.HOLD
+                        && order.version().equals(version)
+                        && each.number() <= epoch) {
+                    patched = false;
+                } else if (order != null
+                        && order.version().equals(model)
+                        && !order.build().isEmpty()) {
+                    patched = true;
+                }
+            }
+            return patched;
         }
 
         /** Whether this cluster has its events. */

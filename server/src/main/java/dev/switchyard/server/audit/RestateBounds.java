@@ -2,6 +2,7 @@ package dev.switchyard.server.audit;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.Settings;
@@ -46,6 +47,33 @@ final class RestateBounds {
                         inherited.get(0).window()
                                 + " has adjustments from before this cluster was restored, so its events are not all here");
             }
+        }
+    }
+
+    /**
+     * Abandoning must free something that it overlaps, and must not give up what the cluster has yet to try.
+     *
+     * @param awaited the unsealed windows whose backfills are stale
+     */
+    static void requireAbandonable(Window span, List<RestatedSpan> restated, List<Window> awaited) {
+        for (Window window : awaited) {
+            if (span.startS() <= window.startS() && window.endS() <= span.endS()) {
+                throw new Problem(
+                        409,
+                        window
+                                + " is not sealed yet, and a recompute will put its backfills right; end the span before it");
+            }
+        }
+        List<RestatedSpan> met = restated.stream()
+                .filter(each -> !each.finished() && each.fromS() < span.endS() && span.startS() < each.untilS())
+                .toList();
+        if (!met.isEmpty()
+                && met.stream().allMatch(each -> each.fromS() < span.startS() || each.untilS() > span.endS())) {
+            throw new Problem(
+                    409,
+                    "only a whole span can be abandoned: "
+                            + RestatedSpan.unfinished(
+                                    met.get(0).fromS(), met.get(0).untilS()));
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.switchyard.server.audit;
 
 import dev.switchyard.core.adjustment.RestatedSpans;
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -10,6 +11,7 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
+import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.transport.GroupCaller;
@@ -51,9 +53,16 @@ public final class RestateRoute implements AutoCloseable {
         if (fromS < 0 || untilS <= fromS) {
             throw Problem.badRequest("'to' must be after 'from', and that after 1970");
         }
-        return node.ledger()
-                .adjustments()
-                .offer(RestatedSpans.finishing(fromS, untilS))
+        RemoteAdjustments ledger = node.ledger().adjustments();
+        return ledger.cut()
+                .thenAccept(cut -> RestateBounds.requireAbandonable(
+                        new Window(untilS - fromS, fromS),
+                        cut.restated(),
+                        cut.unfinished().toMend().stream()
+                                .filter(stale -> !cut.due().contains(stale))
+                                .map(StaleBackfills.Stale::window)
+                                .toList()))
+                .thenCompose(checked -> ledger.offer(RestatedSpans.finishing(fromS, untilS)))
                 .thenCompose(cursor -> spans());
     }
 

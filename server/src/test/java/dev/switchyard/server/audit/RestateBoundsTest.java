@@ -7,6 +7,7 @@ import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.protocol.Amount;
@@ -52,6 +53,18 @@ class RestateBoundsTest {
             assertThatThrownBy(() -> RestateBounds.requireNoneInherited(ASKED, SETTINGS, 2, ledger))
                     .hasMessageContaining("00:00:30Z has adjustments from before");
         }
+    }
+
+    @Test
+    void abandoningIsRefusedIfItWouldFreeNothingOrGiveUpAnOpenWindowsBackfills() {
+        List<RestatedSpan> failed = List.of(new RestatedSpan(20, 44, 1, false));
+
+        RestateBounds.requireAbandonable(new Window(24, 20), failed, List.of(new Window(10, 40)));
+        assertThatThrownBy(() -> RestateBounds.requireAbandonable(ASKED, failed, List.of()))
+                .hasMessageContaining("--from 1970-01-01T00:00:20Z");
+        assertThatThrownBy(
+                        () -> RestateBounds.requireAbandonable(new Window(30, 20), failed, List.of(new Window(10, 40))))
+                .hasMessageContaining("is not sealed yet");
     }
 
     @Test
