@@ -48,7 +48,7 @@ their status 33 times. With the queue, 28, 27 and 31 answers came within 5 s. Wi
 
 Ingest in such a rush is still a matter of luck, in release 0.2 too. That acked about 140,000 events/s in one run and 20,000 in another. The new
 design acked 3,000, 5,000 and 200,000 with the queue, and 75,000 without. In a bad run the nodes accept ten times what their senders
-hear of, presumably because those have timed out. That is not solved.
+hear of, presumably because those have timed out. That is not solved, and was [traced later](bugs/K17-connection-rush.md).
 
 ## The Java client's port
 

@@ -2,9 +2,9 @@
 
 Found by a model that [checked the promises](../check-of-promises.md) on separate machines, where it lasted 300 and 480 s and was not traced.
 
-**How it showed.** In [the plan of faults on one machine](../headroom/one-machine.md), no window turned final from the power loss of all nodes until the run was ended, 180 s later. No owner was stuck.
+**How it showed.** In [the plan of faults on one machine](../headroom/one-machine.md), no window turned final from the power loss of all nodes until the run was ended, about 180 s later. No owner was stuck.
 
-**Cause.** The elections left one node with three of the nine logs, and three nodes with none. On its one core, 20 threads waited to run. Its workers were busy 99% of the time and got a tenth of the core each, so an
+**Cause.** The elections left one node with three of the nine logs, and three nodes with none. On its one core, a dozen threads waited to run. Its workers were busy 99% of the time and got a tenth of the core each, so an
 owner was 162 s behind. A follower of two of those logs used a fifth of its core. Control moved nothing, for two reasons.
 
 - It gave a log to no node that read 85% or more. After a restart every node does, since compilers take what is left. Here other programs did too.
@@ -14,6 +14,8 @@ Release 0.2 had evened out a busy cluster in the end. The test of that had been 
 
 **Fix.** A saturated node gives a log to one that leads two fewer, whatever that one reads, if its senders wait or an owner's worker has had no rest for 30 s. With three fewer it needs neither sign, if the taker is no busier.
 A taker is passed over if it is slow or has lately been, or if it started under two minutes ago and long after the giver. No message or format changes: heartbeats already said how busy each worker is.
+
+In the next run a node won four logs and gave two away. Windows were up to 75 s late, and then prompt again.
 
 **What it costs.** A slow machine that is saturated with no log may be given one, by a node that is itself behind.
 

@@ -12,14 +12,16 @@ Only a group that had just restarted was patient with its leader.
 
 The same cluster at 4,000 events/s, on two cores of a quiet machine, by turns:
 
-| | Highest term | Leaders were still being lost at the end |
+| | Highest term | Spans of 10 s in which some group had no leader, the founding included |
 | --- | --- | --- |
-| Before | 7, 3, 5 | in all three runs, and in one no event was acknowledged any more |
-| After | 2, 4, 3 | in none |
+| Before | 7, 3, 5 | 7, 6, 7; one run ended with no event acknowledged any more |
+| After | 2, 4, 3 | 4, 6, 4 |
+
+That is few runs, and a small difference. The storm of the busy cores was not run again under like conditions.
 
 **What it costs.** A freeze or a cut in those 90 s stops the group for over 4 s.
 
-**Not fixed.** The first few elections still happen. With all 200 logs on one core, both builds acknowledged almost nothing: idle heartbeats alone need more than that core.
+**Not fixed.** The first few elections still happen, and founding those 200 logs on two busy cores once did not end within 100 s. With all 200 logs on one core, both builds acknowledged almost nothing: idle heartbeats alone need more than that core.
 Patience from the founding on was not tried, since it would slow every failover of a new cluster or a new log.
 
 **Test.** `StallTest.groupThatHasLostOneLeaderAfterAnotherSitsOutTheNextStallButStillReplacesALostLeader`.

@@ -140,7 +140,8 @@ def follow(zero):
 os.sched_setaffinity(0, range(first_core + 9, first_core + 12))
 os.makedirs(cluster)
 os.chdir(cluster)
-sh(f'''set -e; mkdir -p /run/netns; mount -t tmpfs none /run/netns; ip link set lo up; ip link add lan up type bridge; ip addr add 10.77.0.100/24 dev lan
+sh(f'''set -e; for own in /run/netns /tmp/hsperfdata_root; do mkdir -p $own; mount -t tmpfs none $own; done
+    ip link set lo up; ip link add lan up type bridge; ip addr add 10.77.0.100/24 dev lan
     gcc -O2 -shared -fPIC -o machine.so {here}/machine.c; ln -s {os.environ.get('CLIENTS', build)} home; echo {kind} > kind
     {build}/bin/switchyard init {' '.join('n%d=%s:13000' % (n + 1, ip) for n, ip in enumerate(IPS))} --partitions 18 --windows 5s,30s --lateness 90s \
         --retain-log 180s {'--ledger-shards 3' * (kind == 'shards')} --json | grep -o 'sy_[A-Za-z0-9_-]*' > token

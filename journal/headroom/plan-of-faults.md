@@ -1,6 +1,6 @@
 # The plan of faults on separate machines
 
-Kept so that each check can repeat the last. `load` and `chaos --url --commands all` run side by side, with seed 101, or 202 where the ledger has three shards. The small clusters have TLS and
+Kept so that each check can repeat the last. It also runs [on one machine](one-machine.md). `load` and `chaos --url --commands all` run side by side, with seed 101, or 202 where the ledger has three shards. The small clusters have TLS and
 `--partitions 18 --windows 5s,30s --lateness 90s --retain-log 3m`.
 
 Nine one-core nodes, numbered 1 to 9, under 24 minutes of load, ramps, rollbacks and broken jobs. One fault at a time.
