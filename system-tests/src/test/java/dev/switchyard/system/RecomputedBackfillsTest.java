@@ -12,6 +12,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -49,10 +50,10 @@ class RecomputedBackfillsTest {
 
         // The later build bills later events, and those stay as it billed them.
         CLUSTER.done("patch", "v1", "--set", "scale=1000");
-        biller.user().send(List.of(event("doubled", Instant.now(), 1)));
+        biller.user().send(List.of(HttpUser.event("doubled", "later", Instant.now(), Map.of("value", 1))));
 
         Cli export = CLUSTER.run("export", "--from", start(large), "--to", end(large), "--wait", "2m");
-        assertThat(export.exits(0).stdout()).contains("\"dropped\",\"calls\",1,7,");
+        assertThat(export.exits(0).stdout()).contains("\"dropped\",\"calls\",1,7,", "\"doubled\",\"calls\",1,5,");
         assertThat(biller.adjustments("doubled"))
                 .filteredOn(each ->
                         each.reason().equals("restated") && each.window().equals("30s"))
