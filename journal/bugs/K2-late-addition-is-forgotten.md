@@ -11,7 +11,8 @@
 **A gap in the first try.** Control looked only now and then, and the script killed the node between `status` showing it and the next look.
 
 **Which windows.** All since the version was deployed. The late event's own window would mislead: slower threads of earlier events die with the process, unseen. The build's start
-would too, since a patch takes over whatever has not sealed.
+would too, since a patch takes over whatever has not sealed. A tester of the fix, a model, showed that this left out a backfill's window, which can be of any age.
+Control does not know those, so the record says that they are affected too, and gives no dates.
 
 **Left.** A window that sealed before the first late call is short until it is restated. Nothing can foresee that call. A job may keep `meters` for any time, and for good reasons
 without using them, so to wait for its threads or for the garbage collector would stop sound jobs. `system-tests/known-issues/late_addition_misses_sealed_window.py` shows it, and is expected to fail.

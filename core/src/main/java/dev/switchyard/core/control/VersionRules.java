@@ -124,8 +124,9 @@ final class VersionRules {
                 || state.config.lateUses().containsKey(build.id())) {
             return;
         }
-        String windows = "%s's windows from %s to %s may lack additions"
-                .formatted(use.version(), Words.time(deployedAtS(use.version())), Words.time(state.timeS()));
+        String windows =
+                "%s's windows from %s to %s may lack additions, as may older ones that it backfilled or restated in that time"
+                        .formatted(use.version(), Words.time(deployedAtS(use.version())), Words.time(state.timeS()));
         state.config = state.config.withLateUse(
                 build.id(),
                 WorkerReport.Stuck.withoutEvent(0, Words.time(state.timeS()), windows + ": " + use.error()));

@@ -33,7 +33,7 @@ class LateUseTest {
         String windows = "v2's windows from " + deployed + " to ";
         assertThat(rig.state.config().lateUses()).containsOnlyKeys(bad.id()).allSatisfy((build, stuck) -> {
             assertThat(stuck.spoilsCommits()).isTrue();
-            assertThat(stuck.error()).startsWith(windows);
+            assertThat(stuck.error()).startsWith(windows).contains("older ones that it backfilled");
         });
         rig.done(new Command.Patch("v2", null, Map.of("fixed", "yes"), null));
         assertThat(rig.state.trail(Long.MAX_VALUE, 100))
