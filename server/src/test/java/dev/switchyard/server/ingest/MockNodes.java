@@ -151,6 +151,11 @@ final class MockNodes implements AutoCloseable {
         return startAgain(old, name, name);
     }
 
+    /** The first that it had. */
+    Path diskOf(int node) {
+        return folder.resolve(nodes.get(node).self.name());
+    }
+
     private Path memoryOf(Node node) {
         try {
             return Files.createDirectories(folder.resolve(node.self.name() + ".memory"));

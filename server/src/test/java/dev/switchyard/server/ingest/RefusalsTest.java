@@ -14,6 +14,7 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
 import dev.switchyard.server.ingest.refused.RefusalListing;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -173,6 +174,15 @@ class RefusalsTest extends IngestFixture {
 
         assertThat(post(0, 100, 110, Instant.EPOCH).join().count(Verdict.UNKNOWN))
                 .isEqualTo(10);
+    }
+
+    @Test
+    void aNodeThatCannotWriteALateEventRefusesItOnlyIfTwoOthersHaveIt() throws Exception {
+        Files.createFile(Files.createDirectories(cluster.diskOf(0)).resolve("late"));
+        assertThat(post(0, 0, 10, Instant.EPOCH).join().count(Verdict.TOO_LATE)).isEqualTo(10);
+
+        cluster.nodes.get(2).kill();
+        assertThat(post(0, 10, 20, Instant.EPOCH).join().count(Verdict.UNKNOWN)).isEqualTo(10);
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
@@ -48,18 +49,30 @@ final class RefusalCopier {
     }
 
     /**
-     * Completes normally, once one peer has the batch or none will.
+     * How far a batch has got. Both complete normally, at the latest once no more peers will take it.
      *
-     * @return false if no peer answered at all. A flood, which they could not take, does not count as that.
+     * @param first once one peer has it; false if no peer answered at all. A flood, which they could not take, does not count
+     *     as that.
+     * @param both whether two have it
      */
-    CompletableFuture<Boolean> copy(RefusalBatch batch) {
+    record Copies(CompletableFuture<Boolean> first, CompletableFuture<Boolean> both) {}
+
+    Copies copy(RefusalBatch batch) {
         Queue<Member> untried = nextMembers();
         AtomicBoolean inTouch = new AtomicBoolean(untried.isEmpty());
-        CompletableFuture<Boolean> first = new CompletableFuture<>();
+        AtomicInteger taken = new AtomicInteger();
+        Copies progress = new Copies(new CompletableFuture<>(), new CompletableFuture<>());
+        Runnable onTaken = () -> {
+            taken.incrementAndGet();
+            progress.first.complete(true);
+        };
         CompletableFuture<?>[] copies = new CompletableFuture<?>[COPIES];
-        Arrays.setAll(copies, copy -> sendToNext(batch, untried, first, inTouch));
-        CompletableFuture.allOf(copies).thenRun(() -> first.complete(inTouch.get()));
-        return first;
+        Arrays.setAll(copies, copy -> sendToNext(batch, untried, onTaken, inTouch));
+        CompletableFuture.allOf(copies).thenRun(() -> {
+            progress.first.complete(inTouch.get());
+            progress.both.complete(taken.get() == COPIES);
+        });
+        return progress;
     }
 
     /** Completes normally, once every member that answers has the batch, this one included. */
@@ -100,7 +113,7 @@ final class RefusalCopier {
     }
 
     private CompletableFuture<Void> sendToNext(
-            RefusalBatch batch, Queue<Member> untried, CompletableFuture<Boolean> taken, AtomicBoolean inTouch) {
+            RefusalBatch batch, Queue<Member> untried, Runnable taken, AtomicBoolean inTouch) {
         Member peer = untried.poll();
         if (peer == null) {
             return CompletableFuture.completedFuture(null);
@@ -115,7 +128,7 @@ final class RefusalCopier {
         unanswered.addAndGet(bytes);
         return peers.call(peer.peerAddress(), IngestProtocol.COPY_REFUSALS, TIMEOUT, batch.message())
                 .whenComplete((reply, failure) -> unanswered.addAndGet(-bytes))
-                .thenRun(() -> taken.complete(true))
+                .thenRun(taken)
                 .exceptionallyCompose(failure -> {
                     inTouch.compareAndSet(false, Failures.of(failure).kind() == RpcException.Kind.FAILED);
                     missed.add(peer.name());

@@ -204,16 +204,25 @@ public final class Refusals implements AutoCloseable {
         return gathered.taken == 0 ? CompletableFuture.completedFuture(true) : keep(batch, gathered.taken);
     }
 
-    /** Completes with false if no other node has answered for the batch. */
+    /** For late events, it completes with false unless two nodes have answered for the batch. This one need not be one. */
     private CompletableFuture<Boolean> keep(RefusalBatch batch, int own) {
-        long waitMs = batch.list() == RefusalList.LATE ? MAX_LATE_COPY_WAIT_MS : MAX_COPY_WAIT_MS;
-        return keeper(batch.list())
-                .add(batch, own)
-                .exceptionally(counted -> null)
-                .completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS)
-                .thenCombine(
-                        copier.copy(batch).completeOnTimeout(false, waitMs, TimeUnit.MILLISECONDS),
-                        (written, copied) -> copied);
+        CompletableFuture<Boolean> written =
+                keeper(batch.list()).add(batch, own).handle((done, counted) -> counted == null);
+        RefusalCopier.Copies copies = copier.copy(batch);
+        if (batch.list() != RefusalList.LATE) {
+            return written.completeOnTimeout(false, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS)
+                    .thenCombine(
+                            copies.first().completeOnTimeout(false, MAX_COPY_WAIT_MS, TimeUnit.MILLISECONDS),
+                            (here, copied) -> copied);
+        }
+        CompletableFuture<Boolean> kept = new CompletableFuture<>();
+        copies.both().thenAccept(both -> {
+            if (both) {
+                kept.complete(true);
+            }
+        });
+        written.thenCompose(here -> here ? copies.first() : copies.both()).thenAccept(kept::complete);
+        return kept.completeOnTimeout(false, MAX_LATE_COPY_WAIT_MS, TimeUnit.MILLISECONDS);
     }
 
     private CompletableFuture<Bytes> takeCopy(RefusalBatch batch) {
