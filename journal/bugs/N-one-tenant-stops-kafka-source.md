@@ -8,6 +8,6 @@
 
 **Fix.** Each partition settles by itself, and is paused once it holds as much as is still free. Tenants in the same partition still wait: an offset cannot pass a record that has not counted, and memory is finite.
 
-**Cost.** A poll becomes one shipment for each partition. A topic of one partition has half as much in flight.
+**Cost.** A poll becomes one shipment for each partition. A topic of one partition has half as much in flight. With the other fixes to the source, it takes [a fifth more CPU](../../docs/performance.md) than in 0.3.0.
 
 **Test.** `DeliveriesTest`.

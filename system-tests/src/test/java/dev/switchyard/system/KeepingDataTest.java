@@ -214,8 +214,11 @@ class KeepingDataTest {
             var done = fresh.run("export", "--from", from, "--to", to, shape, "--allow-incomplete", "--wait=30s")
                     .exits(0);
             assertThat(done.stdout()).contains("tenant-7");
-            Window last = Window.containing(shape.equals("--window=4s") ? 4 : 2, to.getEpochSecond() - 1);
-            assertThat(done.stderr()).contains("incomplete window", "the last " + last);
+            Window lost = Window.containing(4, lostS);
+            boolean divided = shape.equals("--zone=UTC")
+                    && new HttpUser(fresh.api()).statusOf(ClusterApi.path(new Window(2, lost.startS()))) == 200;
+            assertThat(done.stderr())
+                    .contains("incomplete window", (divided ? new Window(2, lost.endS() - 2) : lost).toString());
         }
     }
 

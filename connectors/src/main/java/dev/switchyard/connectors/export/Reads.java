@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,26 +40,32 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
 
     record Ready(List<Span> spans, SortedSet<Window> incomplete) {}
 
-    /**
-     * As {@link #await}. An incomplete window lacks what the backup had sealed of the smaller ones in it, so those take its
-     * place, unless they have expired.
-     */
+    /** As {@link #await}. An incomplete window lacks what the backup had sealed in it, so there smaller ones take its place. */
     Ready awaitDivided(List<Span> spans, List<Long> sizesS, boolean allowUnsealed, Duration wait)
             throws InterruptedException {
         SortedSet<Window> incomplete = await(spans, allowUnsealed, wait);
-        if (incomplete.stream().allMatch(window -> window.sizeS() == sizesS.get(0))) {
+        long smallestS = sizesS.get(0);
+        Set<Window> divided = incomplete.stream()
+                .filter(window -> window.sizeS() > smallestS && isRestored(new Window(smallestS, window.startS())))
+                .collect(Collectors.toSet());
+        if (divided.isEmpty()) {
             return new Ready(spans, incomplete);
         }
-        List<Span> smaller = WindowRun.divide(spans.stream().map(Span::run).toList(), incomplete, sizesS).stream()
+        List<Span> smaller = WindowRun.divide(spans.stream().map(Span::run).toList(), divided, sizesS).stream()
                 .map(Span::of)
                 .toList();
+        return awaitDivided(smaller, sizesS, allowUnsealed, wait);
+    }
+
+    /** Of a window at the start of an incomplete one. False once it has expired. */
+    private boolean isRestored(Window first) {
         try {
-            return awaitDivided(smaller, sizesS, allowUnsealed, wait);
+            return !states(Span.of(WindowRun.of(first))).get(0).status().equals(INCOMPLETE);
         } catch (ApiException e) {
             if (e.status() != HttpURLConnection.HTTP_GONE) {
                 throw e;
             }
-            return new Ready(spans, incomplete);
+            return false;
         }
     }
 

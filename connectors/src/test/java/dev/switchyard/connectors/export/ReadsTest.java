@@ -77,7 +77,10 @@ class ReadsTest {
                     "{'start':'1970-01-01T00:0%d:00Z','status':'%s','version':1,'sealed':%s,'as_of':'2000-01-01T00:00:00Z'}";
             boolean minutes = call.getRequestURI().getQuery().matches("window=(1m|60s).*");
             String windows = minutes
-                    ? part.formatted(0, "final", true) + "," + part.formatted(1, "incomplete", false)
+                    ? part.formatted(0, "final", true)
+                            + (call.getRequestURI().getQuery().contains("00:02:00")
+                                    ? "," + part.formatted(1, "incomplete", false)
+                                    : "")
                     : part.formatted(0, "incomplete", false);
             reply(
                     call,

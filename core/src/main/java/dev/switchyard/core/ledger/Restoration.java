@@ -20,6 +20,7 @@ import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -175,17 +176,23 @@ final class Restoration {
         }
     }
 
-    /** Windows that have expired may have had any. */
     private void noteEvents(BackupRecord record) {
-        Window window = record instanceof Sealed sealed && !sealed.blocks().isEmpty()
-                ? sealed.header().window()
-                : record instanceof BackupRecord.Adjusted adjusted
-                        ? adjusted.block().window()
-                        : null;
-        if (window != null && window.sizeS() == settings.smallestS()) {
-            newestEventS = Math.max(newestEventS, window.endS() - 1);
+        if (record instanceof Sealed sealed && !sealed.blocks().isEmpty()) {
+            noteEvents(sealed.header().window(), false);
+        } else if (record instanceof BackupRecord.Adjusted adjusted) {
+            noteEvents(adjusted.block().window(), adjusted.block().restated());
         } else if (record instanceof End end) {
+            // Windows that have expired may have had any.
             newestEventS = Math.max(newestEventS, end.keptFromS().getOrDefault(settings.smallestS(), Long.MIN_VALUE));
+        }
+    }
+
+    /** A large window has only the events of its smallest ones, unless another build may have computed it. */
+    private void noteEvents(Window window, boolean restated) {
+        boolean changedSince = Objects.requireNonNull(parser.start()).history().eras().stream()
+                .anyMatch(era -> era.routing().newest().effectiveFromS() > window.startS());
+        if (window.sizeS() == settings.smallestS() || restated || changedSince) {
+            newestEventS = Math.max(newestEventS, window.endS() - 1);
         }
     }
 

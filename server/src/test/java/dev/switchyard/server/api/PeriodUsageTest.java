@@ -54,8 +54,7 @@ class PeriodUsageTest {
                 call -> CompletableFuture.completedFuture(read((Window) call[0], (int) call[1], (RowSink) call[3])));
         node.answers.put("window", call -> {
             Window window = (Window) call[0];
-            return CompletableFuture.completedFuture(
-                    new WindowRows(window, header(window), false, Origin.OWN, List.of()).view(Epoch.first("v1")));
+            return CompletableFuture.completedFuture(rowless(window).view(Epoch.first("v1")));
         });
     }
 
@@ -186,21 +185,36 @@ class PeriodUsageTest {
         assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(sum);
     }
 
+    @Test
+    void anIncompleteHourOfWhichNothingWasRestoredIsReadWhole() throws IOException {
+        lostFromS = time("05:00:00").getEpochSecond();
+        lostUntilS = time("05:20:00").getEpochSecond();
+
+        JsonNode reply = client.get(USAGE + "from=" + time("04:00:00") + "&to=" + time("07:00:00") + "&incomplete=true")
+                .json();
+
+        assertThat(reply.at("/totals/0/sum").asLong())
+                .as("only whole hours have rows here")
+                .isEqualTo(7200);
+    }
+
     private List<WindowRead> read(Window first, int count, RowSink sink) {
         List<WindowRead> reads = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             Window window = new Window(first.sizeS(), first.startS() + index * first.sizeS());
-            WindowHeader header = header(window);
-            boolean lost = window.endS() > lostFromS && window.startS() < lostUntilS;
-            boolean expired = minutesHaveExpired && window.sizeS() == 60;
-            if (header != null && !lost && !expired) {
+            WindowRows found = rowless(window);
+            if (found.header() != null && found.origin() == Origin.OWN && !found.expired()) {
                 sink.add(index, rows(window.sizeS()));
             }
-            reads.add(new WindowRead(
-                    new WindowRows(window, header, expired, lost ? Origin.INCOMPLETE : Origin.OWN, List.of()),
-                    Epoch.first("v1")));
+            reads.add(new WindowRead(found, Epoch.first("v1")));
         }
         return reads;
+    }
+
+    private WindowRows rowless(Window window) {
+        boolean lost = window.endS() > lostFromS && window.startS() < lostUntilS;
+        boolean expired = minutesHaveExpired && window.sizeS() == 60;
+        return new WindowRows(window, header(window), expired, lost ? Origin.INCOMPLETE : Origin.OWN, List.of());
     }
 
     private @Nullable WindowHeader header(Window window) {

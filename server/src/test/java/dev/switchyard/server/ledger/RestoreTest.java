@@ -330,6 +330,16 @@ class RestoreTest {
         assertThat(inheritedThroughS(old, true)).isEqualTo(later.endS() - 1);
     }
 
+    @Test
+    void aLargeWindowInWhichAnEpochBeganMayHoldEventsThatNoSmallOneShows() throws IOException {
+        Ledger old = new Ledger(SETTINGS, false, "v1", HOUR_S);
+        old.count(MINUTE);
+        old.timeline = old.timeline.withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS);
+        old.runUntil(SETTINGS.sealsAtS(HOUR));
+
+        assertThat(inheritedThroughS(old, true)).isEqualTo(HOUR.endS() - 1);
+    }
+
     private long inheritedThroughS(Ledger old, boolean nothingLost) throws IOException {
         Ledger fresh = new Ledger(SETTINGS, true, "v2", old.state.timeS() + 60);
         assertThat(fresh.state.reads().inheritedThroughS()).isEmpty();

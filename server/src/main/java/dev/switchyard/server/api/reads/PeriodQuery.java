@@ -43,7 +43,7 @@ record PeriodQuery(Asked asked, List<WindowRun> runs, long undividedS, UsageTota
         }
     }
 
-    /** These incomplete windows lack what a backup had sealed of the smaller ones in them. */
+    /** These incomplete windows may lack what a backup had sealed of the smaller ones in them. */
     static final class Divisible extends RuntimeException {
         private static final long serialVersionUID = 1;
 

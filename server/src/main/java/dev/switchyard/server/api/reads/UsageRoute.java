@@ -1,5 +1,6 @@
 package dev.switchyard.server.api.reads;
 
+import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.CalendarPeriod;
 import dev.switchyard.protocol.Durations;
@@ -20,7 +21,9 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -105,22 +108,36 @@ public final class UsageRoute {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** An incomplete window gives way to smaller ones, unless those have expired or are too many. */
+    /** An incomplete window lacks what the backup had sealed in it, so there smaller ones take its place. */
     private CompletableFuture<Response> tiled(
             Request request, PeriodQuery.Asked asked, List<WindowRun> runs, long undividedS) {
         return answer(request, runs, 0, totals -> new PeriodQuery(asked, runs, undividedS, totals))
-                .exceptionallyCompose(failure -> {
-                    if (!(Futures.cause(failure) instanceof PeriodQuery.Divisible divisible)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    return CompletableFuture.completedFuture(
-                                    WindowRun.divide(runs, divisible.windows, settings.windowsS()))
-                            .thenCompose(smaller -> tiled(request, asked, smaller, undividedS))
-                            .exceptionallyCompose(again -> Futures.cause(again) instanceof Problem problem
-                                            && problem.response().status() < 500
-                                    ? tiled(request, asked, runs, Long.MAX_VALUE)
-                                    : CompletableFuture.failedFuture(again));
-                });
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof PeriodQuery.Divisible divisible
+                        ? partlyRestored(divisible.windows)
+                                .thenCompose(divided -> divided.isEmpty()
+                                        ? tiled(request, asked, runs, Long.MAX_VALUE)
+                                        : tiled(
+                                                request,
+                                                asked,
+                                                WindowRun.divide(runs, divided, settings.windowsS()),
+                                                undividedS))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Those of these incomplete windows whose first smallest one was restored, and has not expired. */
+    private CompletableFuture<Set<Window>> partlyRestored(Set<Window> incomplete) {
+        Set<Window> found = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Void> asked = CompletableFuture.completedFuture(null);
+        for (Window window : incomplete) {
+            asked = asked.thenCompose(before -> ledger.window(
+                            new Window(settings.smallestS(), window.startS()), Selection.NONE, Duration.ZERO))
+                    .thenAccept(first -> {
+                        if (first.origin() != Origin.INCOMPLETE && !first.expired()) {
+                            found.add(window);
+                        }
+                    });
+        }
+        return asked.thenApply(all -> found);
     }
 
     /** @param group the sorter's group for the totals */
