@@ -213,9 +213,6 @@ MISTAKES = {
     "an old guard's repair copies the rows of two builds of the base": [
         ("RecomputeRules", "window -> !replayed &&", "window -> false &&"),
     ],
-    "an old guard's replay replaces other windows too": [
-        ("Replacements", "replacement.replays(window) && !order.repairsOnly()", "replacement.replays(window)"),
-    ],
     "a recompute drops what the owner has added since": [
         ("Replacements", "rows.takeAll(later);", "later.discard();"),
     ],

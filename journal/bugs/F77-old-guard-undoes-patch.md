@@ -14,7 +14,8 @@ name the base's build. Stopping the new plan was rejected: after it has ended, b
 a second checked them only until their next event. Now `Repairs` knows each event's build: the base's if its rows were committed by the repair's tick, and the candidate's after that.
 It also counts each repair that changes rows as one amendment. It leaves open only what has no fixed answer: rows of a version that was patched and not recomputed, and a
 replacement that another order cut short, which some shards may have carried out. The random operator now rolls back and moves the candidate on at once, since few seeds got there.
-A repair that amends a window without changing it fails 4 of 900 seeds, too few for `mistakes.py`.
+A repair that amends a window without changing it fails 4 of 900 seeds, too few for `mistakes.py`. Few seeds also show a replay that replaces the later ramp's windows, which
+`GuardingTest.anOldGuardsRepairAfterBothWerePatchedSealsOneBuildsRows` catches.
 
 **Failed try.** At first any later fence counted as a patch. A tester showed that the upgrade's own fence then kept a bad build in place. The trail now decides, and `OlderEntriesTest` shows it.
 

@@ -132,11 +132,17 @@ class GuardingTest {
     @Test
     void anOldGuardsRepairAfterBothWerePatchedSealsOneBuildsRows() {
         completePlan(0);
+        script.until(3900); // So that only the last event shows a difference.
         script.order(new Command.Rollback());
         script.order(new Command.Patch("v1", null, Map.of("scale", "10"), null, true));
         script.order(new Command.Patch("v2", null, Map.of("scale", "100"), null));
+        script.order(Command.RampSet.of("v2", 100, Command.By.BUCKETS));
         sendAt(5400, "calls", "e");
+        script.until(5600);
 
+        assertThat(script.read(new Window(60, Script.START_S + 5400)))
+                .as("a minute of the later ramp")
+                .endsWith("v2 counts 1 and sums 100");
         assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 4010");
         assertThat(config().builds().get("v2").settings()).containsEntry("scale", "100");
     }
