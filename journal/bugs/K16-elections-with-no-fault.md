@@ -8,7 +8,7 @@ In three runs its groups reached terms 26, 87 and 89, and one batch waited four 
 **Cause.** A node's network thread got 5% of a core and waited for it 85% of the time, so heartbeats came over a second late. Each election starts threads, syncs files and asks peers for reports, which made the next heartbeats later still.
 Only a group that had just restarted was patient with its leader.
 
-**Fix.** A group that changes its leader three times in 20 s becomes as patient: for 90 s, only 4 s of silence count as a loss. A closed connection still counts at once.
+**Fix.** A group that replaces three silent leaders in 20 s becomes as patient: for 90 s, only 4 s of silence count as a loss. A closed connection still counts at once.
 
 The same cluster at 4,000 events/s, on two cores of a quiet machine, by turns:
 
@@ -24,4 +24,6 @@ That is few runs, and a small difference. The storm of the busy cores was not ru
 **Not fixed.** The first few elections still happen, and founding those 200 logs on two busy cores once did not end within 100 s. With all 200 logs on one core, both builds acknowledged almost nothing: idle heartbeats alone need more than that core.
 Patience from the founding on was not tried, since it would slow every failover of a new cluster or a new log.
 
-**Test.** `StallTest.groupThatHasLostOneLeaderAfterAnotherSitsOutTheNextStallButStillReplacesALostLeader`.
+**A regression.** The first version, which the table measured, counted every change of leader. A tester, a model, showed that after three drains a frozen leader then took 4.2 s to replace. Now only a change that follows silence counts.
+
+**Test.** `ColdStartTest`. With real replicas, three stalls of 2.5 s each caused an election and the fourth none. That was run by hand: it takes 20 s, and needs three elections within a time.

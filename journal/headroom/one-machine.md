@@ -20,7 +20,7 @@ One run each, one after another, with seed 101, on a Zen 5 VM whose cores other 
 
 | | Release 0.2 | Before | After [K13's fix](../bugs/K13-windows-stop-behind-a-crowded-node.md) |
 | --- | --- | --- | --- |
-| How busy the cores were, with other programs | 68 to 78% | 90 to 93% | 79 to 85% |
+| How busy the cores were, with other programs | 68 to 78% | 89 to 93% | 79 to 85% |
 | What a node got of its core while it was saturated, median | 93 to 100% | 91 to 98% | 94 to 99% |
 | A cold start: gap in acks, s; elections | 0.8 | 1.0; 0 | 0.8; 0 |
 | One lost machine: the worst gap, s | 1.9 | 8.6 | 4.8 |

@@ -14,7 +14,7 @@ final class ColdStart {
 
     private static final long LASTS_NS = TimeUnit.SECONDS.toNanos(90);
 
-    /** More than a failover makes, with the handover that may follow it. */
+    /** More than one failover makes. */
     private static final int LEADERS_OF_A_STORM = 3;
 
     private static final long STORM_NS = TimeUnit.SECONDS.toNanos(20);
@@ -23,6 +23,7 @@ final class ColdStart {
     private final boolean hadLog;
     private final Deque<Long> newLeadersNs = new ArrayDeque<>();
     private long ledTerm;
+    private boolean wasSilent;
     private volatile long endNs = startNs;
 
     /** @param hadLog false for a new group, which has nothing to replay */
@@ -37,9 +38,14 @@ final class ColdStart {
         }
     }
 
-    /** Call it on one thread, whenever the group has a leader. */
+    /** No leader has been heard for about as long as an election waits. A handover or a closed connection takes less. */
+    void noteSilence() {
+        wasSilent = true;
+    }
+
+    /** Call it on the thread that notes silence, whenever the group has a leader. */
     void noteLeader(long term) {
-        if (ledTerm != 0 && term != ledTerm) {
+        if (ledTerm != 0 && term != ledTerm && wasSilent) {
             long nowNs = System.nanoTime();
             newLeadersNs.removeIf(atNs -> nowNs - atNs > STORM_NS);
             newLeadersNs.add(nowNs);
@@ -47,6 +53,7 @@ final class ColdStart {
                 endNs = nowNs + LASTS_NS;
             }
         }
+        wasSilent &= term == ledTerm;
         ledTerm = term;
     }
 

@@ -178,6 +178,10 @@ final class ReplicaTicker {
         long lastHeardNs = engine.inbound().heardNs();
         silentTicks = lastHeardNs == heardNs ? silentTicks + 1 : 0;
         heardNs = lastHeardNs;
+        // The other follower may stand a tick sooner.
+        if (silentTicks >= SILENT_TICKS_TO_STAND - 1) {
+            engine.coldStart().noteSilence();
+        }
         if (silentTicks == SILENT_TICKS_TO_STAND && engine.inbound().excusesLeader()) {
             silentTicks--;
         } else if (silentTicks == SILENT_TICKS_TO_STAND) {

@@ -144,32 +144,6 @@ class StallTest {
     }
 
     @Test
-    void groupThatHasLostOneLeaderAfterAnotherSitsOutTheNextStallButStillReplacesALostLeader() throws IOException {
-        try (Hosts hosts = new Hosts(root).found()) {
-            hosts.append(1, 100);
-            hosts.assertAllHeldBy(ABC);
-            for (int round = 0; round < 3; round++) {
-                String next = hosts.followers().get(0);
-                hosts.machine(hosts.leader()).replica.handOver(next).join();
-                await(
-                        "all follow it",
-                        () -> ABC.stream()
-                                .allMatch(name -> next.equals(hosts.status(name).leader())));
-                Hosts.sleep(2 * RatisSettings.TICK_MS);
-            }
-            long term = hosts.status("a").term();
-            hosts.stallAll(2_500);
-            hosts.append(1, 100);
-            assertThat(hosts.status("a").term()).isEqualTo(term);
-
-            hosts.deafen(hosts.leader());
-            await(
-                    "another leads",
-                    () -> ABC.stream().anyMatch(name -> hosts.status(name).term() > term));
-        }
-    }
-
-    @Test
     void leaderThatWasElectedOnSlowLinksStays() throws IOException {
         try (Hosts hosts = new Hosts(root)) {
             ABC.forEach(name -> hosts.delay(name, 170));
