@@ -186,6 +186,14 @@ class RefusalsTest extends IngestFixture {
     }
 
     @Test
+    void aPeerThatCannotWriteALateEventDoesNotCountAsItsSecondNode() throws Exception {
+        Files.createFile(Files.createDirectories(cluster.diskOf(1)).resolve("late"));
+        cluster.nodes.get(2).kill();
+
+        assertThat(post(0, 0, 10, Instant.EPOCH).join().count(Verdict.UNKNOWN)).isEqualTo(10);
+    }
+
+    @Test
     void aNodeWithANewDiskDoesNotStandInForOneThatIsDown() {
         cluster.nodes.get(2).kill();
         cluster.replace(1, "node-1");

@@ -106,6 +106,12 @@ final class RefusalCopier {
         }
     }
 
+    /** One that was only busy fetches the batch later. One whose store has failed may never. */
+    private static boolean isBusy(RpcException failure) {
+        return failure.kind() == RpcException.Kind.FAILED
+                && !String.valueOf(failure.getMessage()).contains(RefusalKeeper.STORE_FAILED);
+    }
+
     private Queue<Member> nextMembers() {
         return Origins.following(self, link.keepers()).stream()
                 .limit(MOST_PEERS_TRIED)
@@ -130,7 +136,7 @@ final class RefusalCopier {
                 .whenComplete((reply, failure) -> unanswered.addAndGet(-bytes))
                 .thenRun(taken)
                 .exceptionallyCompose(failure -> {
-                    inTouch.compareAndSet(false, Failures.of(failure).kind() == RpcException.Kind.FAILED);
+                    inTouch.compareAndSet(false, isBusy(Failures.of(failure)));
                     missed.add(peer.name());
                     return sendToNext(batch, untried, taken, inTouch);
                 });

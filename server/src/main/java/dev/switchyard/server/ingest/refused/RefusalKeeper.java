@@ -26,6 +26,7 @@ final class RefusalKeeper implements AutoCloseable {
     private static final long MAX_QUEUED_BYTES =
             Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 32);
     private static final int MAX_READS = 16;
+    static final String STORE_FAILED = "the store of refused events failed: ";
 
     private final Path folder;
     private final String self;
@@ -181,7 +182,7 @@ final class RefusalKeeper implements AutoCloseable {
                 LOG.warn("The damaged store {} cannot be set aside", folder, e);
             }
         }
-        return new RpcException(RpcException.Kind.FAILED, "the store of refused events failed: " + cause.getMessage());
+        return new RpcException(RpcException.Kind.FAILED, STORE_FAILED + cause.getMessage());
     }
 
     private void closeStore() {
