@@ -18,6 +18,7 @@ written before any code.
 | | [Busy cores](busy-cores.md) | Why did a handover cost more than a crash, and where should leaders go? |
 | | [Acks first](acks-first.md) | Why does a saturated node fall so far behind, and who gets its core? |
 | | [Last seconds](last-seconds.md) | What made a patch, a power cut and the worst failovers slow? |
+| | [The plan of faults on one machine](headroom/one-machine.md) | What stalls one-core nodes? |
 | | [Headroom](headroom.md) | Why did a cluster with idle cores fall behind, and who should win an election? |
 | | [The log's cost](log-cost.md) | What does an entry cost with a few logs, and which old mechanisms still gain? |
 | | [A log of our own under Ratis](own-log.md) | What does writing past the page cache save, and which reflection is still needed? |

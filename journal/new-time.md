@@ -47,3 +47,5 @@ To sweep 30 volumes at 2M events/s would take 180 cores, for 60 million look-ups
 
 Each replica forgets by its own room, and only the leader judges. Control now moves a log's leader off a node that has kept identities for under half as long as a follower's node,
 and gives it none back, unless the others are busy or leaving. It goes by the disk and not by the sweeps, whose depth moves with the load. Such a node can still win an election, and leads until the next round.
+
+[`SweepCost.java`](new-time/SweepCost.java) measures what a sweep costs.
