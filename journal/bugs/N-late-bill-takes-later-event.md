@@ -6,7 +6,7 @@
 
 **Cause.** The late list kept an identity's newest refusal.
 
-**Fix.** It keeps the first, in a store and between nodes. Two that different nodes refused in the same second have no order, and either may be billed.
+**Fix.** It keeps the first, in a store and between nodes. Two that different nodes refused in the same second have no order, and either may be billed. One that may have counted gives way to one that has not: a tester of the fix, a model, showed that it otherwise hid a corrected resend for good.
 
 **Cost.** One look-up for each late event, behind a Bloom filter.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Issuing made an authority wherever there was none, and a node checked its files only against each other.
 
-**Fix.** `--renew` is refused where there is no authority. A running node keeps its files if the new ones share no authority with them.
+**Fix.** `--renew` is refused where there is no authority. A running node keeps its files if the new ones share no authority's key with them. At first it compared whole certificates, and a tester of the fix, a model, showed that this refused an authority that was issued again with its key.
 
 **Test.** `RenewalTest`.

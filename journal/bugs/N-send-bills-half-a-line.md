@@ -6,7 +6,9 @@
 
 **Cause.** The splitter ends an event where its braces balance, and that half was a valid event.
 
-**Fix.** If a member or another `}` follows an object, the object is refused. That holds on the same line, and on later ones for an object that spans lines and whose end is not aligned with its start. Refusing on any trailing text was rejected, since `[event, 5]` must keep its event. A first try waited only if more input was ready, and the test that feeds single bytes showed that the result then depended on timing.
+**Fix.** If a member or another `}` follows an object, the object is refused. That holds on the same line, and on later ones if a comma follows outside an array, or if an indented object's end is not aligned with its start. A member that the object has already begins the next event, and spoils nothing. Refusing on any trailing text was rejected, since `[event, 5]` must keep its event. A first try waited only if more input was ready, and the test that feeds single bytes showed that the result then depended on timing.
+
+A second try doubted every end of an object that spans lines. A tester of the fix, a model, showed that a wrapped event then waited on a quiet pipe until it was too late, and that an event which had lost its `{` cost the one before it.
 
 **Cost.** In a live pipe an event is sent at the end of its line, and no longer at its last brace.
 

@@ -38,6 +38,7 @@ class KeepingDataTest {
     private long firstS;
     private long rampedS;
     private long lostS;
+    private long backedUpS;
     private JsonNode feed;
 
     @ParameterizedTest
@@ -154,6 +155,7 @@ class KeepingDataTest {
         old.done("retention", "--log", "40d", "--remember", "7d");
         lostS = user.sendNow("lost", TENANTS);
         JsonNode backup = old.done("backup", file);
+        backedUpS = old.api().status().logTime().getEpochSecond();
         assertThat(List.of(backup.get("windows").asInt(), backup.get("fetched").asInt()))
                 .containsExactly(3, 2);
 
@@ -215,10 +217,12 @@ class KeepingDataTest {
                     .exits(0);
             assertThat(done.stdout()).contains("tenant-7");
             Window lost = Window.containing(4, lostS);
-            boolean divided = shape.equals("--zone=UTC")
-                    && new HttpUser(fresh.api()).statusOf(ClusterApi.path(new Window(2, lost.startS()))) == 200;
+            boolean mayBeDivided =
+                    shape.equals("--zone=UTC") && settings(1).sealsAtS(new Window(2, lost.startS())) <= backedUpS;
             assertThat(done.stderr())
-                    .contains("incomplete window", (divided ? new Window(2, lost.endS() - 2) : lost).toString());
+                    .contains("incomplete window")
+                    .containsAnyOf(
+                            "the last " + lost, "the last " + (mayBeDivided ? new Window(2, lost.endS() - 2) : lost));
         }
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.PublicKey;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -36,7 +37,7 @@ public final class NodeTls {
             SslContext mutualServer,
             SslContext mutualClient,
             Instant expires,
-            List<X509Certificate> authorities) {}
+            List<PublicKey> authorities) {}
 
     /** @param host the node's own, which each certificate must be for */
     public NodeTls(Path folder, String host) throws IOException {
@@ -124,7 +125,7 @@ public final class NodeTls {
                     files.mutualServer(),
                     files.mutualClient(),
                     ends.isBefore(authorityEnds) ? ends : authorityEnds,
-                    authorities);
+                    authorities.stream().map(X509Certificate::getPublicKey).toList());
         } catch (GeneralSecurityException | IOException | RuntimeException e) {
             throw new IOException("cannot use the certificate in " + folder + ": " + e.getMessage(), e);
         }

@@ -161,7 +161,7 @@ public final class Certificates {
                         new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
     }
 
-    private static X509CertificateHolder sign(X509v3CertificateBuilder certificate, PrivateKey key)
+    static X509CertificateHolder sign(X509v3CertificateBuilder certificate, PrivateKey key)
             throws OperatorCreationException {
         return certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
     }
@@ -172,7 +172,7 @@ public final class Certificates {
         return generator.generateKeyPair();
     }
 
-    private static <T> T read(Path file, Class<T> type) throws IOException {
+    static <T> T read(Path file, Class<T> type) throws IOException {
         try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
             Object content = parser.readObject();
             if (!type.isInstance(content)) {
@@ -182,7 +182,7 @@ public final class Certificates {
         }
     }
 
-    private static void write(Path file, Object content) throws IOException {
+    static void write(Path file, Object content) throws IOException {
         StringWriter text = new StringWriter();
         try (JcaPEMWriter pem = new JcaPEMWriter(text)) {
             pem.writeObject(content);

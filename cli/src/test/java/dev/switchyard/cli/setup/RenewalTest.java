@@ -10,9 +10,14 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +78,23 @@ class RenewalTest {
         tls.refresh();
 
         assertThat(tls.expires()).isEqualTo(first);
+    }
+
+    @Test
+    void anAuthorityThatIsIssuedAgainWithItsKeyIsTheSame() throws Exception {
+        Certificates certificates = new Certificates(folder);
+        certificates.issue("a", List.of("10.0.0.1"), Duration.ofDays(1));
+        NodeTls tls = new NodeTls(certificates.folderOf("a"), "10.0.0.1");
+        Instant first = tls.expires();
+
+        PrivateKey key = new JcaPEMKeyConverter()
+                .getPrivateKey(Certificates.read(folder.resolve("ca.key"), PrivateKeyInfo.class));
+        X509CertificateHolder before = Certificates.read(certificates.caFile(), X509CertificateHolder.class);
+        Certificates.write(certificates.caFile(), Certificates.sign(new X509v3CertificateBuilder(before), key));
+        certificates.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
+        tls.refresh();
+
+        assertThat(tls.expires()).isAfter(first);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.switchyard.connectors.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
@@ -57,6 +59,8 @@ final class EventSplitter {
     private boolean valueExpected;
     /** Whether the object has a later line that does not start an object, as no line of JSON Lines has. */
     private boolean spansLines;
+    /** Whether its first line has nothing after the brace, so that its end should stand on a line of its own too. */
+    private boolean opensAlone;
     /** The first place in the object at which the next event may have begun instead. */
     private @Nullable Restart restart;
 
@@ -174,6 +178,8 @@ final class EventSplitter {
     private void between(byte b) {
         if (b == '}') {
             refuseIfEndedEarly();
+        } else if (b == ',' && openArrays == 0 && isEndInDoubt()) {
+            doubtThroughLine = Long.MAX_VALUE; // No whole event has a comma after it here.
         } else if (b != ',' && b != '"') {
             doubtThroughLine = NONE;
         }
@@ -190,6 +196,7 @@ final class EventSplitter {
             depth = 1;
             listsInPiece = 0;
             spansLines = false;
+            opensAlone = true;
         }
     }
 
@@ -217,12 +224,13 @@ final class EventSplitter {
     }
 
     private void inObject(byte b) {
+        opensAlone &= line > pieceLine;
         if (b == '{') {
             depth++;
         } else if (b == '}' && --depth == 0) {
             endPiece(at + 1);
             if (!atLineStart || indent > pieceIndent) {
-                doubtThroughLine = line == pieceLine ? line : Long.MAX_VALUE;
+                doubtThroughLine = opensAlone ? Long.MAX_VALUE : line;
             }
         } else if (b == '[') {
             listsInPiece++;
@@ -244,8 +252,17 @@ final class EventSplitter {
         }
     }
 
+    /** Then the stray is the next event, which has lost its start. */
+    private boolean repeatsAMember() {
+        int from = (int) Math.max(0, pieceStart);
+        String name = new String(chunk, from, at - from, UTF_8).strip();
+        return new String(pieces.get(pieces.size() - 1).text.copy(), UTF_8).contains(name);
+    }
+
     private void inStray(byte b) {
-        if (b == ':') {
+        if (b == ':' && isEndInDoubt() && repeatsAMember()) {
+            doubtThroughLine = NONE;
+        } else if (b == ':') {
             refuseIfEndedEarly();
         }
         if ((openArrays > 0 && (b == ',' || b == ']')) || (afterEnds && b == '{')) {

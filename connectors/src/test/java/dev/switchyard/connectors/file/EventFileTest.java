@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.protocol.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -103,6 +104,19 @@ class EventFileTest {
 
             assertThat(pieces.get(0)).isEqualTo("1 the event has a } too many");
             assertThat(pieces.get(pieces.size() - 1)).endsWith(" " + EVENT);
+        }
+    }
+
+    @Test
+    void anEventThatIsWrappedOverLinesIsJudgedLikeOneOnALine() throws IOException {
+        String wrapped = "{\"id\":\"1\",\n \"data\":{\"value\":5}}";
+
+        assertThat(new EventSplitter().feed(Bytes.utf8(wrapped + "\n")))
+                .as("on a quiet pipe")
+                .hasSize(1);
+        assertThat(split(wrapped.replace(",", "},"))).startsWith("1 the event has a } too many");
+        for (String between : List.of("\n", ",\n")) {
+            assertThat(split(wrapped + between + wrapped.substring(1))).startsWith("1 " + wrapped);
         }
     }
 

@@ -41,7 +41,8 @@ record Refusal(String origin, long atS, byte code, String detail, boolean asText
     /** Whether it tells how its identity stands, where the other does not. Of two late events the first is billed. */
     boolean supersedes(Refusal other) {
         if (isLate() && other.isLate()) {
-            return atS < other.atS;
+            // One that may have counted is never billed, and must not hide a resend that can be.
+            return code == other.code ? atS < other.atS : code != Verdict.MAY_HAVE_COUNTED;
         }
         return atS > other.atS || (atS == other.atS && isSettled() && !other.isSettled());
     }

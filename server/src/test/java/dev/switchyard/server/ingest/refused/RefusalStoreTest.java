@@ -153,6 +153,18 @@ class RefusalStoreTest {
     }
 
     @Test
+    void anEventThatCannotBeBilledNeverHidesAResendThatCan(@TempDir Path data) throws Exception {
+        Refusal resend = refusals(5, 6).get(0);
+        try (RefusalStore store = new RefusalStore(data, SELF, MAX_BYTES)) {
+            store.add(List.of(new Refusal(SELF, 4, Verdict.MAY_HAVE_COUNTED, "", false, resend.event()), resend), 2, 0);
+
+            assertThat(store.read(ALL, 0).entries())
+                    .extracting(entry -> entry.refusal().atS())
+                    .containsExactly(5L);
+        }
+    }
+
+    @Test
     void everyOriginBelongsOnThreeKeepersWhetherOrNotItIsOne() {
         List<Member> keepers = Stream.of("b", "d", "f", "h", "j")
                 .map(name -> new Member(name, "", 0, null))
