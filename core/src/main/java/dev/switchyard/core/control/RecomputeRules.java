@@ -4,6 +4,7 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Window;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -318,7 +319,16 @@ final class RecomputeRules {
         }
         Scope scope = scope(version, like, sealedS);
         refuseGap(scope.gap());
+        if (state.isUpgraded()) {
+            // Such a guard has not kept the candidate's backfills right, and only the log can restate them.
+            refuseGap(Scope.of(state, version, sealedS, this::mayDiffer).gap());
+        }
         return scope;
+    }
+
+    private boolean mayDiffer(Window window) {
+        GuardTerms guard = state.timeline.routing().guardOf(window.startS());
+        return guard != null && (!guard.expectDiff().isEmpty() || guard.tolerancePercent() > 0);
     }
 
     private static void refuseGap(@Nullable String gap) {

@@ -124,6 +124,22 @@ class RecomputeRulesTest {
                 .isEqualTo(replies.get(0).reply().path("build").asText());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGuardsRowsStandInForTheLogOnlyIfItAllowsNoDifference(boolean exact) {
+        rig.done(new Command.SetRetention(5L, Map.of()));
+        List<String> expectDiff = exact ? List.of() : List.of("fees");
+        rig.done(new Command.RampStart(
+                "v2", List.of(50.0, 100.0), 600L, Command.By.BUCKETS, false, 0, expectDiff, List.of(), List.of()));
+        rig.runUntil(() -> rig.ramp().percent() == 50);
+        rig.run(25);
+
+        Outcome outcome = rig.execute(new Command.Rollback(true));
+
+        assertThat(outcome.succeeded()).as(outcome.message()).isEqualTo(exact);
+        assertThat(outcome.message().contains("the log is kept only from")).isEqualTo(!exact);
+    }
+
     @Test
     void aReplacementThatIsStuckGivesWayToAFixOrAWaiver() {
         for (Command next : List.of(patch("2", true), new Command.Waive("v1"))) {
