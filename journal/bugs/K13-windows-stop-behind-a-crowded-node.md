@@ -19,7 +19,11 @@ In the next run a node won four logs and gave two away. Windows were up to 75 s 
 
 **What it costs.** A slow machine that is saturated with no log may be given one, by a node that is itself behind.
 
-**What is left** is a lack of CPU. A new leader's workers replay each lane while they share one core evenly with every other thread. After a cut, four lanes took 6 s of CPU and 17 s of waiting.
+**It is not ended.** In a run with ledger shards, owners were 184 s behind three minutes after all lost power. Control made its first two handovers only after 100 s. Then a machine was destroyed, and one node, saturated and
+marked slow, was left with three logs for the remaining minute, while the others used under half of their cores. Why it kept them was not traced. The lead to follow: a taker that was lately slow is passed over, and
+after a power loss most were. Its rest lasts a minute or more, and a log whose third node is dead has no other taker.
+
+**The rest** is a lack of CPU. A new leader's workers replay each lane while they share one core evenly with every other thread. After a cut, four lanes took 6 s of CPU and 17 s of waiting.
 Nothing slows senders down for the sake of windows.
 
 **Tests.** `StrainTest`: `amongSaturatedNodesASecondLogMovesOnlyIfItsLeadersWorkersCannotKeepUp`, `afterAllHaveRestartedTheNodeThatWonThreeLogsSharesThemThoughEveryCoreIsSaturated`,

@@ -35,3 +35,6 @@ One run each, one after another, with seed 101, on a Zen 5 VM whose cores other 
 The last two runs differ in the machine's load too, and in who won the elections. Only the handovers are surely the fix's doing. Release 0.2 had 18 logs, and its own `chaos`, which has no guarded ramps or backfills, so its load is still lighter.
 
 `load` found the last run exact, with 570 million events. `chaos` and the recorder were still reading when that run was ended, 220 s after its load, and so gave no verdict. The other two runs were ended before any checker's verdict.
+
+**With three ledger shards and seed 202, after the fix,** acks stopped for 31 s when all lost power, and [windows were still stopped](../bugs/K13-windows-stop-behind-a-crowded-node.md) when the run was ended, 190 s later.
+A freeze of a node that led four groups made windows 52 s late, which was not traced.
