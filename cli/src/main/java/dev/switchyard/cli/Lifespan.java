@@ -22,7 +22,7 @@ public final class Lifespan implements ITypeConverter<Duration> {
     public static Duration parse(String text, long mostMonths) {
         Duration time = Durations.parse(text);
         long count = time.toMinutes();
-        if (text.strip().equals(count + "m") && count > 0 && count <= mostMonths) {
+        if (text.strip().matches("\\d+m") && count > 0 && count <= mostMonths) {
             throw new IllegalArgumentException(
                     "'%s' could mean months or minutes; write %dd or %ds".formatted(text, 31 * count, 60 * count));
         }

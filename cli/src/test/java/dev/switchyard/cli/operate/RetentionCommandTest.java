@@ -20,6 +20,7 @@ class RetentionCommandTest {
                 "--log=1M",
                 "--remember=2M",
                 "--log=3m",
+                "--log=06m",
                 "--remember=12m"
             })
     void aTimeThatCouldMeanMonthsIsAWrongCall(String option, @TempDir Path dir) {

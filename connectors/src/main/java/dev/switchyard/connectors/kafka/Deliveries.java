@@ -106,10 +106,24 @@ final class Deliveries {
         return inFlight.isEmpty();
     }
 
-    /** None may hold more than is still free, so those that wait leave room for the others. */
-    boolean hasRoomFor(TopicPartition partition) {
+    /**
+     * Half of the room is for any partition, up to as much as is still free there. The other half is divided among all, so
+     * that any number that wait leave room for the rest.
+     */
+    boolean hasRoomFor(TopicPartition partition, int partitions) {
         Line line = inFlight.get(partition);
-        return (line == null ? 0 : line.bytes) < MAX_BYTES - bytes;
+        return bytes < MAX_BYTES
+                && (line == null ? 0 : line.bytes) < Math.max(share(partitions), MAX_BYTES / 2 - bytes);
+    }
+
+    /** A poll may bring all of this for one partition that has room. */
+    long pollBytes(int partitions) {
+        return Math.max(share(partitions), (MAX_BYTES / 2 - bytes) / 2);
+    }
+
+    /** Half of what is kept for each, since a poll can add as much again. */
+    private static long share(int partitions) {
+        return MAX_BYTES / 4 / Math.max(1, partitions);
     }
 
     Tally tally() {

@@ -49,7 +49,7 @@ public final class KafkaSource {
     private final KafkaSettings settings;
     private final Topics topics;
     private final Consumer<byte[], byte[]> consumer;
-    private final PollLimit limit = new PollLimit(Deliveries.MAX_BYTES / 4);
+    private final PollLimit limit = new PollLimit();
     private final Offsets offsets;
     private final Places places;
     private final BookmarkKeeper bookmarks;
@@ -146,14 +146,15 @@ public final class KafkaSource {
         Set<TopicPartition> placed = offsets.partitions();
         Set<TopicPartition> paused = consumer.paused();
         for (TopicPartition partition : consumer.assignment()) {
-            boolean wanted = gaps.isEmpty() && placed.contains(partition) && deliveries.hasRoomFor(partition);
+            boolean wanted =
+                    gaps.isEmpty() && placed.contains(partition) && deliveries.hasRoomFor(partition, placed.size());
             if (wanted && paused.contains(partition)) {
                 consumer.resume(List.of(partition));
             } else if (!wanted && !paused.contains(partition)) {
                 consumer.pause(List.of(partition));
             }
         }
-        limit.startPoll();
+        limit.startPoll(deliveries.pollBytes(placed.size()));
         try {
             return consumer.poll(deliveries.isEmpty() ? IDLE_POLL : BUSY_POLL);
         } catch (OffsetOutOfRangeException e) {

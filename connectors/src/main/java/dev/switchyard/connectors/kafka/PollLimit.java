@@ -22,13 +22,9 @@ final class PollLimit extends ByteArrayDeserializer {
     /** About what a record, or a header, holds on the heap beside its bytes. */
     private static final int OVERHEAD_BYTES = 200;
 
-    private final long maxBytes;
+    private long maxBytes;
     private long bytes;
     private long keyBytes;
-
-    PollLimit(long maxBytes) {
-        this.maxBytes = maxBytes;
-    }
 
     /** The deserializer for keys. They count, but a poll ends only between records. */
     ByteArrayDeserializer forKeys() {
@@ -41,7 +37,8 @@ final class PollLimit extends ByteArrayDeserializer {
         };
     }
 
-    void startPoll() {
+    void startPoll(long mostBytes) {
+        maxBytes = mostBytes;
         bytes = 0;
         keyBytes = 0;
     }

@@ -39,11 +39,11 @@ class DeliveriesTest {
 
     @Test
     void aPartitionThatWaitsKeepsItsOrderAndHoldsUpNoOther() {
-        while (deliveries.hasRoomFor(WAITING)) {
-            send(WAITING, "waiting " + receipts.size());
+        while (deliveries.hasRoomFor(WAITING, 2)) {
+            send(WAITING, "waiting " + receipts.size(), 1 << 20);
         }
-        assertThat(deliveries.hasRoomFor(OTHER)).isTrue();
-        send(OTHER, "other");
+        assertThat(deliveries.hasRoomFor(OTHER, 2)).isTrue();
+        send(OTHER, "other", 1 << 20);
 
         receipts.subList(1, receipts.size()).forEach(receipt -> receipt.complete(COUNTED));
         deliveries.settle(Duration.ZERO);
@@ -55,7 +55,21 @@ class DeliveriesTest {
         assertThat(deliveries.isEmpty()).isTrue();
     }
 
-    private void send(TopicPartition partition, String name) {
+    @Test
+    void manyPartitionsThatWaitLeaveRoomForTheLast() {
+        int partitions = 64;
+        for (int number = 0; number < partitions - 1; number++) {
+            TopicPartition waiting = new TopicPartition("usage", number);
+            while (deliveries.hasRoomFor(waiting, partitions)) {
+                send(waiting, "waiting", (int) deliveries.pollBytes(partitions));
+            }
+        }
+
+        assertThat(deliveries.hasRoomFor(new TopicPartition("usage", partitions - 1), partitions))
+                .isTrue();
+    }
+
+    private void send(TopicPartition partition, String name, int bytes) {
         byte[] value = new byte[1];
         ConsumerRecord<byte[], byte[]> large = new ConsumerRecord<>(
                 "usage",
@@ -64,7 +78,7 @@ class DeliveriesTest {
                 0,
                 TimestampType.CREATE_TIME,
                 1,
-                1 << 20,
+                bytes,
                 value,
                 value,
                 new RecordHeaders(),
