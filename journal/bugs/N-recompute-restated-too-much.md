@@ -22,4 +22,4 @@ The version whose code the recompute had was used even after a patch of its own;
 **Cost.** After `patch --jar --recompute` and then a plain patch, the backfills get the later build, as one that came then would. A recompute holds the log until its windows with backfills seal.
 One that takes a guard's rows is accepted with a log that is too short already. If that guard allowed differences, its backfills then wait for `restate --abandon`, and `status` says why. Refusing it would also refuse every such rollback that has no backfill, and keeping the log throughout such a ramp could fill the disk that the short retention was meant to spare.
 
-**Tests.** `RecomputedBackfillsTest`, `FenceTest` and `LogForMendingTest`. For the log that is too short already, `system-tests/known-issues/guard_recompute_outlives_log.py` is expected to fail.
+**Tests.** `RecomputedBackfillsTest`, `FenceTest` and `LogForMendingTest`. A log that is too short already now [refuses the recompute](N-recompute-without-log-strands-backfills.md).
