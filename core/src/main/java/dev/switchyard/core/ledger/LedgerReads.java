@@ -142,6 +142,11 @@ public final class LedgerReads {
         return restoration.inheritedPosition();
     }
 
+    /** Whether the cluster that this one is restored from can have given out that position. */
+    public boolean mayInherit(long position) {
+        return restoration.isAwaited() || position <= restoration.leastPosition();
+    }
+
     public List<StaleBackfills.Stale> staleBackfills() {
         return new StaleBackfills(adjustments().store()).all();
     }

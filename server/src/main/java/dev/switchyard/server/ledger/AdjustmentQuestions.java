@@ -73,10 +73,12 @@ final class AdjustmentQuestions {
     }
 
     private static Question page(RemoteAdjustments.PageQuery query, long waitMs) {
-        return read(
+        Question page = read(
                         view -> Json.encode(view.page(query.afterPosition(), query.tenant(), query.limit())),
                         Readers::prompt)
                 .waitingFor(reads -> reads.adjustments().newest() > query.afterPosition(), waitMs);
+        return ForeignPosition.refusedIn(
+                page, query.afterPosition(), reads -> reads.adjustments().newest());
     }
 
     private static Question frames(long afterPosition, long throughPosition) {

@@ -156,11 +156,12 @@ public final class LedgerService {
     }
 
     private static Question changes(ChangesQuery query) {
-        return json(reads -> reads.changes(query.afterPosition(), query.limit()))
+        Question page = json(reads -> reads.changes(query.afterPosition(), query.limit()))
                 .waitingFor(
                         reads -> reads.position() > query.afterPosition()
                                 && !reads.changes(query.afterPosition(), 1).isEmpty(),
                         query.waitMs());
+        return ForeignPosition.refusedIn(page, query.afterPosition(), LedgerReads::position);
     }
 
     private static Question backupFrames(long afterPosition, long throughPosition) {

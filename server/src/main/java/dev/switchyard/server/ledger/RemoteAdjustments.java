@@ -82,7 +82,7 @@ public final class RemoteAdjustments {
                         out -> out.putJson(new PageQuery(passed.get(), tenant, limit))
                                 .putVarint(waitMs),
                         waitMs,
-                        reply -> Json.decode(reply, AdjustmentView.Page.class)),
+                        reply -> Json.decode(ForeignPosition.checked(reply, afterPosition), AdjustmentView.Page.class)),
                 page -> {
                     passed.set(page.next());
                     return !page.adjustments().isEmpty();

@@ -93,7 +93,8 @@ public final class RemoteLedger implements LedgerClient {
                         LedgerWire.CHANGES,
                         out -> out.putJson(new ChangesQuery(afterPosition, limit, waitMs)),
                         waitMs,
-                        reply -> List.of(Json.decode(reply, WindowHeader[].class))),
+                        reply -> List.of(
+                                Json.decode(ForeignPosition.checked(reply, afterPosition), WindowHeader[].class))),
                 headers -> !headers.isEmpty());
     }
 

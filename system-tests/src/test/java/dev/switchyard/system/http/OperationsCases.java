@@ -58,6 +58,21 @@ abstract class OperationsCases {
     }
 
     @Test
+    void aPositionThatThisClusterNeverGaveOutIsRefused() {
+        for (String feed : List.of("/v1/changes", "/v1/adjustments")) {
+            long next = operator.get(feed).json().get("next").asLong();
+
+            assertThat(operator.get(feed + "?after=" + next).status()).isEqualTo(200);
+            assertThat(operator.get(feed + "?after=" + (next + 1_000_000))
+                            .json()
+                            .path("detail")
+                            .asText())
+                    .as(feed)
+                    .contains("another cluster");
+        }
+    }
+
+    @Test
     void refusalsShowInMetricsAndEveryExampleAlertHasItsMetrics() throws IOException {
         double late = sum("switchyard_events_total{verdict=\"too_late\"}");
         double invalid = sum("switchyard_events_total{verdict=\"invalid\"}");

@@ -1,0 +1,36 @@
+package dev.switchyard.server.ledger;
+
+import dev.switchyard.core.ledger.LedgerReads;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.http.Problem;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * A position past the end of a feed comes from another cluster, and its reader would miss all that this one numbers
+ * lower. The ledger answers it with no bytes.
+ */
+final class ForeignPosition {
+    private ForeignPosition() {}
+
+    static Question refusedIn(Question page, long position, ToLongFunction<LedgerReads> newest) {
+        Predicate<LedgerReads> foreign = reads -> position > newest.applyAsLong(reads) && !reads.mayInherit(position);
+        return new Question(
+                reads -> foreign.test(reads) ? () -> Bytes.EMPTY : page.answer().apply(reads),
+                page.offer(),
+                page.settled(),
+                foreign.or(page.ready()),
+                page.waitMs(),
+                page.finisher());
+    }
+
+    static Bytes checked(Bytes reply, long position) {
+        if (reply.length() == 0) {
+            throw new Problem(
+                    409,
+                    "position " + position + " is past the end of this cluster's feed, so it is from another cluster,"
+                            + " an earlier founding, or entries that were given up; read again from 0");
+        }
+        return reply;
+    }
+}
