@@ -12,4 +12,4 @@ A widened run that fails is unfinished under its wider bounds, so an `--abandon`
 **Other ways.** Refusing such bounds would break the released command, and with windows of a day the log is seldom long enough. Having invoices take the minutes of a cut hour would fail once those expire.
 An hour cannot take its minutes' differences, since another version may own it.
 
-**Test.** `RestateBoundsTest`. For a window that stays cut, `system-tests/known-issues/restate_leaves_cut_window.py` is expected to fail.
+**Test.** `RestateBoundsTest`. A span that leaves a window cut is now [refused](N-restate-leaves-cut-window.md).

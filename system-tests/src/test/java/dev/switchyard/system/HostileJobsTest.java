@@ -8,6 +8,7 @@ import dev.switchyard.client.api.Usage;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
+import dev.switchyard.protocol.Window;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -155,7 +156,9 @@ class HostileJobsTest {
         assertThat(CLUSTER.run("patch", "v1", "--like", "stock").exits(0).stdout())
                 .contains("switchyard restate");
         await("nothing is stuck", () -> !CLUSTER.run("status").stdout().contains("STUCK"));
-        CLUSTER.done("restate", "--from", start, "--to", start.plusSeconds(2), "--with", "v1");
+        Window large = Window.containing(TestCluster.SMALL.largestS(), start.getEpochSecond());
+        new HttpUser(CLUSTER.api()).awaitSealed(large);
+        CLUSTER.done("restate", "--from", Biller.start(large), "--to", Biller.end(large), "--with", "v1");
         assertThat(usage("kept", start).adjustedTotals())
                 .containsExactly(new Usage.MeterTotal("calls", 1, BigDecimal.valueOf(7)));
     }

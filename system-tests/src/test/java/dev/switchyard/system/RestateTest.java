@@ -74,6 +74,9 @@ class RestateTest {
         biller.awaitAdjustments("tenant-0", 2);
         assertThat(biller.invoice("tenant-0", large)).isEqualTo("calls 1 15 / calls 2 35");
 
+        Window small = new Window(2, large.startS());
+        assertThat(restate(small, "v1").exits(1).stdout())
+                .contains("Restate --from " + start(large) + " --to " + end(large));
         assertThat(recorded(restate(large, "bad"))).isZero();
         assertThat(recorded(restate(large, "v1", "--dry-run"))).isEqualTo(401);
         assertThat(biller.adjustments(null)).hasSize(2);
@@ -183,6 +186,12 @@ class RestateTest {
         assertThat(biller.invoice("crowd", large)).isEqualTo(" / peak 600 1, users 600 600");
 
         assertThat(restate(large, "v1").exits(3).stdout()).contains("the meter users of crowd");
+        assertThat(CLUSTER.run("export", "--from", start(large), "--to", end(large))
+                        .exits(1)
+                        .stderr())
+                .contains("has begun and not finished");
+        assertThatThrownBy(() -> CLUSTER.api().withPatience(Duration.ZERO).usage("crowd", 10, start(large), end(large)))
+                .hasMessageContaining("has begun and not finished");
         restate(large, "v1", "--abandon").exits(0);
         assertThat(biller.invoice("crowd", large)).isEqualTo(" / users 600 600, vm 600 0");
     }

@@ -28,7 +28,7 @@ public final class RestateCommand extends ClusterCommand {
             names = "--to",
             required = true,
             paramLabel = "TIME",
-            description = "The windows of every size that lie wholly between the two are restated.")
+            description = "The windows between the two are restated. Give bounds of the largest windows.")
     private String to = "";
 
     @Option(names = "--with", required = true, paramLabel = "VERSION", description = "The version that computes them.")
@@ -54,11 +54,6 @@ public final class RestateCommand extends ClusterCommand {
         String query = span + "&with=" + ClusterApi.escape(version) + "&dry_run=" + dryRun;
         JsonNode reply = connect().postOnce("/v1/restate" + query, TIMEOUT);
         RestateReport report = Operator.convert(reply, RestateReport.class);
-        if (!report.leftOut().isEmpty()) {
-            out.note("WARNING: these windows lie only partly in the span, and are NOT restated: "
-                    + String.join(", ", report.leftOut())
-                    + ". An invoice for a period that holds one of them is taken from it, so restate them whole.");
-        }
         return out.result(reply, summary(report) + differences(report));
     }
 

@@ -4,15 +4,20 @@ import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
+import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Which windows a restatement takes. A period's total comes from its largest, so it lacks one that covers only part of those. */
 final class RestateBounds {
@@ -26,6 +31,67 @@ final class RestateBounds {
                 .filter(window -> window.startS() < span.startS() || window.endS() > span.endS())
                 .distinct()
                 .toList();
+    }
+
+    /**
+     * Refuses a span that cuts a window whose invoices would then lack the correction.
+     *
+     * @param mayCut whether invoices are right though that window stays as it is
+     * @param objection why a span cannot be restated; null if it can
+     */
+    static void requireNoHarmfulCut(
+            Window span, Settings settings, Predicate<Window> mayCut, Function<Window, @Nullable String> objection) {
+        List<Window> harmed =
+                cutBy(span, settings).stream().filter(mayCut.negate()).toList();
+        if (harmed.isEmpty()) {
+            return;
+        }
+        Window wider = span;
+        long innerFromS = span.startS();
+        long innerUntilS = span.endS();
+        for (Window cut : harmed) {
+            wider = covering(wider, cut);
+            innerFromS = cut.startS() < span.startS() ? Math.max(innerFromS, cut.endS()) : innerFromS;
+            innerUntilS = cut.endS() > span.endS() ? Math.min(innerUntilS, cut.startS()) : innerUntilS;
+        }
+        String why = objection.apply(wider);
+        throw new Problem(
+                409,
+                "the span holds only part of %s, so an invoice for all of that window would lack the correction. Restate %s%s%s"
+                        .formatted(
+                                harmed.get(harmed.size() - 1),
+                                options(wider.startS(), wider.endS()),
+                                why == null ? "" : " if that becomes possible (" + why + ")",
+                                innerFromS < innerUntilS ? ", or only " + options(innerFromS, innerUntilS) : ""));
+    }
+
+    private static String options(long fromS, long untilS) {
+        return "--from " + Instant.ofEpochSecond(fromS) + " --to " + Instant.ofEpochSecond(untilS);
+    }
+
+    private static Window covering(Window one, Window other) {
+        long fromS = Math.min(one.startS(), other.startS());
+        return new Window(Math.max(one.endS(), other.endS()) - fromS, fromS);
+    }
+
+    /** Whether a recompute has given all of the window to that build, so that only its sealed parts need restating. */
+    static boolean isRecomputedBy(
+            Window window, String version, String build, List<Restaters.Span> earlier, Recomputes known) {
+        boolean restatedOtherwise = Restaters.lastOf(window, earlier)
+                .filter(last -> !last.build().equals(build))
+                .isPresent();
+        Set<String> owners =
+                known.timeline().routing().at(window.startS()).owners().keySet();
+        LedgerOrder last = known.lastOrder(version);
+        return !restatedOtherwise
+                && known.timeline().timeS() >= window.startS()
+                && owners.equals(Set.of(version))
+                && last != null
+                && last.kind() == LedgerOrder.Kind.REPLACE
+                && last.build().equals(build)
+                && last.reach() != null
+                && last.reach().whole()
+                && last.atS() < known.settings().sealsAtS(window);
     }
 
     /** An earlier cluster whose clocks had jumped can have backfilled this one's windows, and restating would cancel that. */
@@ -82,8 +148,7 @@ final class RestateBounds {
             Window span, String build, List<Restaters.Span> earlier, Settings settings, Predicate<Window> isPossible) {
         Window widest = span;
         for (Window cut : cutBy(span, settings)) {
-            long fromS = Math.min(widest.startS(), cut.startS());
-            Window wider = new Window(Math.max(widest.endS(), cut.endS()) - fromS, fromS);
+            Window wider = covering(widest, cut);
             boolean completed = Recount.within(cut, settings.smallestS())
                     .filter(small -> small.startS() < span.startS() || small.startS() >= span.endS())
                     .allMatch(small -> Restaters.lastOf(small, earlier)

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What restating recorded or, in a dry run, would record.
  *
  * @param windows by size, how many were computed again
- * @param leftOut the windows that lie only partly in the span
+ * @param leftOut the windows that lie only partly in the span, and whose invoices do not need the correction
  * @param differences the first few
  */
 public record RestateReport(

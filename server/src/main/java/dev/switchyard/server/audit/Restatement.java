@@ -8,6 +8,10 @@ import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.StaleBackfills;
+import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.worker.Build;
@@ -18,11 +22,13 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.server.audit.Recount.Piece;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.PartlyRestored;
 import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.transport.Futures;
 import dev.switchyard.transport.GroupCaller;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -145,13 +151,18 @@ final class Restatement {
                         build.id(),
                         earlier,
                         node.settings,
-                        span -> of.apply(span).isPossible()))
-                .run();
+                        span -> of.apply(span).objection() == null))
+                .run(earlier);
     }
 
-    private RestateReport run() {
+    private RestateReport run(List<Restaters.Span> earlier) {
         try {
             check();
+            RestateBounds.requireNoHarmfulCut(
+                    whole,
+                    settings,
+                    cut -> mayCut(cut, earlier),
+                    wider -> new Restatement(node, wider, version, build, true, null).objection());
             if (dryRun) {
                 restateAll();
             } else {
@@ -272,13 +283,25 @@ final class Restatement {
         }
     }
 
-    private boolean isPossible() {
+    /** Null if the span can be restated. */
+    private @Nullable String objection() {
         try {
             check();
-            return true;
+            return null;
         } catch (CompletionException | Problem e) {
-            return false;
+            return String.valueOf(Futures.cause(e).getMessage());
         }
+    }
+
+    private boolean mayCut(Window window, List<Restaters.Span> earlier) {
+        WindowView read =
+                node.ledger.window(window, Selection.NONE, Duration.ZERO).join();
+        if (read.origin() == Origin.INCOMPLETE
+                && PartlyRestored.is(window, node.ledger, settings).join()) {
+            return true;
+        }
+        return RestateBounds.isRecomputedBy(
+                window, version, build.id(), earlier, new Recomputes(node.link.timeline(), settings));
     }
 
     /** Returns the sets of buckets that turned out to fit, which the next span begins with. */

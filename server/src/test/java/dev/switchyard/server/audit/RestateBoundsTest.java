@@ -10,6 +10,11 @@ import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.Unfinished;
+import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -19,6 +24,7 @@ import dev.switchyard.storage.RocksSealedStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +40,48 @@ class RestateBoundsTest {
 
         assertThat(widened).isEqualTo(new Window(24, 20));
         assertThat(RestateBounds.cutBy(widened, SETTINGS)).containsExactly(new Window(10, 40), new Window(100, 0));
+    }
+
+    @Test
+    void aSpanThatCutsAWindowIsRefusedWithTheSpansThatWork() {
+        assertThatThrownBy(() -> RestateBounds.requireNoHarmfulCut(ASKED, SETTINGS, cut -> false, span -> null))
+                .hasMessageEndingWith("Restate --from 1970-01-01T00:00:00Z --to 1970-01-01T00:01:40Z");
+        assertThatThrownBy(() ->
+                        RestateBounds.requireNoHarmfulCut(ASKED, SETTINGS, cut -> cut.sizeS() == 100, span -> "why"))
+                .hasMessageEndingWith(
+                        "--from 1970-01-01T00:00:20Z --to 1970-01-01T00:00:50Z if that becomes possible (why),"
+                                + " or only --from 1970-01-01T00:00:30Z --to 1970-01-01T00:00:40Z");
+
+        RestateBounds.requireNoHarmfulCut(ASKED, SETTINGS, cut -> true, span -> null);
+        RestateBounds.requireNoHarmfulCut(new Window(200, 100), SETTINGS, cut -> false, span -> null);
+    }
+
+    @Test
+    void aWindowIsABuildsOwnOnlyAfterAWholeRecompute() {
+        Timeline owned = new Timeline(List.of(new Timeline.Run(1, 150)), new Routing(List.of(Epoch.first("v1"))));
+        LedgerOrder hold = LedgerOrder.hold("v1", 150, "v1-b2", null, 0L, new LedgerOrder.Reach(0, 0, true, 0, null));
+        Timeline held = ordered(owned, hold);
+        Timeline recomputed = ordered(held, hold.replacement(150, Map.of()));
+
+        assertThat(isRecomputedBy(100, "v1-b2", owned)).as("patched").isFalse();
+        assertThat(isRecomputedBy(100, "v1-b2", held)).as("it may be waived").isFalse();
+        assertThat(isRecomputedBy(100, "v1-b2", recomputed)).isTrue();
+        assertThat(isRecomputedBy(0, "v1-b2", recomputed)).as("it had sealed").isFalse();
+        assertThat(isRecomputedBy(100, "v1-b3", recomputed)).isFalse();
+        assertThat(isRecomputedBy(100, "v1-b2", recomputed, new Restaters.Span(1, 100, 200, "v2", "v2-b1")))
+                .isFalse();
+        assertThat(isRecomputedBy(200, "v1-b2", recomputed))
+                .as("its owners are not known yet")
+                .isFalse();
+    }
+
+    private static Timeline ordered(Timeline timeline, LedgerOrder order) {
+        return timeline.withEpoch(timeline.routing().newest().owners(), Map.of(), null, order, SETTINGS);
+    }
+
+    private static boolean isRecomputedBy(long startS, String build, Timeline timeline, Restaters.Span... earlier) {
+        return RestateBounds.isRecomputedBy(
+                new Window(100, startS), "v1", build, List.of(earlier), new Recomputes(timeline, SETTINGS));
     }
 
     @Test

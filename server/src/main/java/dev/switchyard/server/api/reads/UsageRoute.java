@@ -1,6 +1,5 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.CalendarPeriod;
 import dev.switchyard.protocol.Durations;
@@ -13,6 +12,7 @@ import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.server.ledger.PartlyRestored;
 import dev.switchyard.transport.Futures;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -124,15 +124,13 @@ public final class UsageRoute {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** Those of these incomplete windows whose first smallest one was restored, and has not expired. */
     private CompletableFuture<Set<Window>> partlyRestored(Set<Window> incomplete) {
         Set<Window> found = ConcurrentHashMap.newKeySet();
         CompletableFuture<Void> asked = CompletableFuture.completedFuture(null);
         for (Window window : incomplete) {
-            asked = asked.thenCompose(before -> ledger.window(
-                            new Window(settings.smallestS(), window.startS()), Selection.NONE, Duration.ZERO))
-                    .thenAccept(first -> {
-                        if (first.origin() != Origin.INCOMPLETE && !first.expired()) {
+            asked = asked.thenCompose(before -> PartlyRestored.is(window, ledger, settings))
+                    .thenAccept(is -> {
+                        if (is) {
                             found.add(window);
                         }
                     });
