@@ -9,8 +9,16 @@ Found by a model that read every change to an existing test.
 | `UnevenMachinesTest` | Under 4 handovers, and recovery in 240 s | A node that leads an extra log passes it on only for a lasting gain of 20 points. Relief after 8 s needs 90%, not 85%. The recovery needed no change. |
 | `SlowPartitionTest` | A node that lags by 3 s, beside the one that lags by 10 | [Its elections no longer feed themselves](K16-elections-with-no-fault.md). |
 
-Two tests of `StrainTest` asserted the bug: that a busy node which leads nothing gets nothing while no sender waits, and that a saturated one gets nothing even then. The second remains for a node that has just started.
-`MembershipTest` still leaves control's leader out of its count, since control is not a log's worth of work.
+A second reading, also by a model, found these still looser. None needed a change in the product.
+
+| Test | Now |
+| --- | --- |
+| `StrainTest`: a node at 80% that leads nothing takes its share only once senders wait | It had been deleted. It is back, with its load and waits. |
+| `StrainTest`: a saturated node gets no leader | Its wait had gone from 120 to 55 s. The old one asserted K13's bug. Now the node must have none until it has been up for two minutes, and its share a minute later. |
+| `MembershipTest` | Each of two nodes must lead exactly 24 of 48 logs. The first test counted control and the ledger as logs, and so demanded 23 and 25 when one node led both. |
+| `KeepingDataTest` | It took either of two windows as an export's last incomplete one. Now what the backup had sealed decides which. |
+
+`StrainTest` still gives a slow new leader 40 s to lose its log, where it first gave 30. It also demands that the log stays for 28 s, not 18, since [the wait itself](K14-slow-recovery-of-one-core-nodes.md) was made longer.
 
 **`SlowPartitionTest` cannot go back to 3 s alone.** It proves from `logged_at` that a partition took events before it had the epoch. With 3 s, that holds only if a command and a batch take under 2 s together. On two quiet cores
 that proof failed in five of five runs that got so far. So it was a test of speed, and 10 s is the harder fault. Now both lags run at once, with every assertion as it was.

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.core.backup.BackupParser;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -16,6 +18,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +41,6 @@ class KeepingDataTest {
     private long firstS;
     private long rampedS;
     private long lostS;
-    private long backedUpS;
     private JsonNode feed;
 
     @ParameterizedTest
@@ -155,7 +157,6 @@ class KeepingDataTest {
         old.done("retention", "--log", "40d", "--remember", "7d");
         lostS = user.sendNow("lost", TENANTS);
         JsonNode backup = old.done("backup", file);
-        backedUpS = old.api().status().logTime().getEpochSecond();
         assertThat(List.of(backup.get("windows").asInt(), backup.get("fetched").asInt()))
                 .containsExactly(3, 2);
 
@@ -207,7 +208,7 @@ class KeepingDataTest {
                 .isEqualTo(409);
     }
 
-    private void theOutageIsExportedOnlyOnRequest(TestCluster fresh) {
+    private void theOutageIsExportedOnlyOnRequest(TestCluster fresh) throws IOException {
         Instant from = Instant.ofEpochSecond(Window.containing(4, firstS).startS());
         Instant to = Instant.ofEpochSecond(Window.containing(4, lostS).endS());
         assertThat(fresh.run("export", "--from", from, "--to", to).exits(1).stderr())
@@ -217,13 +218,17 @@ class KeepingDataTest {
                     .exits(0);
             assertThat(done.stdout()).contains("tenant-7");
             Window lost = Window.containing(4, lostS);
-            boolean mayBeDivided =
-                    shape.equals("--zone=UTC") && settings(1).sealsAtS(new Window(2, lost.startS())) <= backedUpS;
+            boolean divided = shape.equals("--zone=UTC") && backupHasSealed(new Window(2, lost.startS()));
             assertThat(done.stderr())
-                    .contains("incomplete window")
-                    .containsAnyOf(
-                            "the last " + lost, "the last " + (mayBeDivided ? new Window(2, lost.endS() - 2) : lost));
+                    .contains("incomplete window", "the last " + (divided ? new Window(2, lost.endS() - 2) : lost));
         }
+    }
+
+    /** It depends on how soon the backup began, so the file is asked. */
+    private boolean backupHasSealed(Window window) throws IOException {
+        BackupParser parser = new BackupParser();
+        parser.feed(Bytes.of(Files.readAllBytes(file)), record -> {});
+        return Objects.requireNonNull(parser.start()).history().newest().hadSealed(window, settings(1));
     }
 
     private void newWindowsFollowInTheFeed(HttpUser user, Instant completeFrom) {

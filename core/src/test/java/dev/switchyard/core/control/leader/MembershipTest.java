@@ -234,9 +234,10 @@ class MembershipTest {
             rig.run(57);
             assertThat(rig.leaders).isEqualTo(elected);
             rig.run(30);
-            String control = rig.leaders.get(GroupId.CONTROL);
-            assertThat(spread(rig, node -> node.leaders() - (node.name().equals(control) ? 1 : 0)))
-                    .isLessThanOrEqualTo(1);
+            assertThat(List.of("n1", "n2"))
+                    .allSatisfy(node -> assertThat(rig.ledBy(node))
+                            .filteredOn(GroupId::isPartition)
+                            .hasSize(24));
         }
     }
 

@@ -88,8 +88,21 @@ class StrainTest {
     void aSaturatedNodeGetsNoLeaderWhileItsJvmIsFarColderThanTheGiversThoughSendersWait() {
         Rig rig = restarted(Rig.members(3, 0), BUSY);
         rig.strains.put("n1", SLOW);
-        rig.run(55);
+        rig.run(60);
+        assertThat(led(rig, "n0")).as("until it has been up for two minutes").isZero();
+        rig.run(60);
+        assertThat(led(rig, "n0")).isGreaterThan(12);
+    }
+
+    @Test
+    void aBusyNodeThatLeadsNothingTakesItsShareOnlyOnceSendersWaitForTheOthers() {
+        Rig rig = restarted(Rig.members(3, 0), new Strain(0.8, false, false));
+        rig.run(130);
         assertThat(led(rig, "n0")).isZero();
+        rig.strains.put("n1", SLOW);
+        rig.strains.put("n2", SLOW);
+        rig.run(60);
+        assertThat(led(rig, "n0")).isGreaterThan(12);
     }
 
     @Test
