@@ -144,11 +144,10 @@ final class GuardedWindows {
     }
 
     /** Forgets the guards that are over: no epoch can give them another window, and all that they had are sealed. */
-    void forgetFinished() {
+    void forgetFinished(long sealedThroughS) {
         guards.values()
                 .removeIf(terms -> !progress.isRecent(terms.clearance())
-                        && progress.allSealedS()
-                                >= progress.cursors(terms.clearance()).busyUntilS());
+                        && sealedThroughS >= progress.cursors(terms.clearance()).busyUntilS());
     }
 
     /** The first of each guard. */

@@ -46,7 +46,7 @@ final class Guarding {
 
     void tick(long tickS) {
         replacements.tick(tickS);
-        guarded.forgetFinished();
+        guarded.forgetFinished(replacements.keepsGuards() ? progress.sealedThroughS() : progress.allSealedS());
     }
 
     boolean isOutdated(Commit chunk) {

@@ -186,6 +186,14 @@ final class Replacements {
         }
     }
 
+    /**
+     * Whether a guard must outlast a window that it has cleared and that a hold keeps from sealing, lest the window take
+     * replayed rows unchecked. The holds of releases up to 0.3 have no reach, and their entries must do what they did.
+     */
+    boolean keepsGuards() {
+        return underWay.values().stream().anyMatch(each -> each.order.reach() != null);
+    }
+
     /** For {@link GuardedWindows#settle}. */
     long replacedThroughS(String version) {
         Replacement replacement = underWay.get(version);
