@@ -162,6 +162,32 @@ class GuardingTest {
         assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 4010");
     }
 
+    /** The minute is due to seal while the first guard's hour is replayed. */
+    @Test
+    void aPatchOfTheBaseReplaysTheCopiedRowsOfEachOfItsGuards() {
+        completePlan(0);
+        script.order(new Command.Rollback());
+        script.order(Command.RampStart.of("v2", List.of(100.0), 0, false));
+        for (long second = 3910; second < 4200; second += 60) {
+            sendAt(second, "calls", "shadowed-" + second);
+        }
+        script.until(4300);
+        Window minute = new Window(60, Script.START_S + 4260);
+        script.order(new Command.Rollback());
+        script.order(new Command.Patch("v2", null, Map.of("scale", "10"), null));
+        script.accept(4270, 1);
+        script.until(4500);
+        assertThat(script.read(minute)).endsWith("v2 counts 1 and sums 1");
+
+        script.until(4320 + 900 - 3);
+        script.simulation.client.command(new Command.Patch("v1", null, Map.of("scale", "10"), null, true), any -> {});
+        script.await(() -> config().builds().get("v1").settings().containsKey("scale"));
+        script.accept(4319, 1);
+        script.await(() -> script.ledger().isSealed(minute));
+
+        assertThat(script.read(minute)).endsWith("v2 counts 2 and sums 20");
+    }
+
     @Test
     void theBaseCannotRetireUntilTheLastGuardedWindowHasSealed() {
         completePlan(0);

@@ -5,8 +5,10 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a version's unsealed windows right: the guard's repair, {@code --recompute} by hand, and the waiver. */
@@ -53,11 +55,20 @@ final class RecomputeRules {
     private void holdCopiesOf(String base, Map<String, Long> sealedS) {
         for (GuardTerms terms : recomputes().activeGuards(sealedS)) {
             LedgerOrder last = recomputes().lastOrder(terms.candidate());
-            if (terms.base().equals(base)
-                    && last != null
-                    && last.kind() == LedgerOrder.Kind.REPLACE
-                    && last.repairsOnly()
-                    && recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
+            if (!terms.base().equals(base)
+                    || last == null
+                    || !last.repairsOnly()
+                    || !recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
+                continue;
+            }
+            boolean held = last.kind() == LedgerOrder.Kind.HOLD;
+            // A repair from this base begins again for all of its guards. One from another base cannot take these in.
+            boolean ended = !held && sealedS.getOrDefault(terms.candidate(), 0L) > last.atS();
+            Refusal.unless(
+                    ended || base.equals(last.like()),
+                    "%s's windows are taking %s's rows, and must then take %s's; try again once that is done"
+                            .formatted(terms.candidate(), last.like(), base));
+            if (!held) {
                 repairOnly(terms, sealedS);
             }
         }
@@ -120,9 +131,10 @@ final class RecomputeRules {
         String version = terms.candidate();
         String build = VersionRules.deployed(state.config, version).build().id();
         String model = VersionRules.deployed(state.config, terms.base()).build().id();
+        List<GuardTerms> guards = withOutdatedPeers(terms, sealedS);
         if (state.isChangingBuild(terms.base())) {
             // With no build to credit, it is begun again once the base has settled.
-            var waits = new LedgerOrder.Reach(0, terms.number(), false, 0, null);
+            var waits = LedgerOrder.Reach.ofGuards(guards, 0, null);
             long epoch = give(LedgerOrder.hold(version, state.timeS(), build, terms.base(), null, waits));
             state.note(
                     actor, "recompute", "%s's windows wait for %s's new build".formatted(version, terms.base()), epoch);
@@ -130,7 +142,7 @@ final class RecomputeRules {
         }
         Recomputes known = recomputes();
         long likeSinceS = likeSinceS(terms.base());
-        var reach = new LedgerOrder.Reach(likeSinceS, terms.number(), false, 0, model);
+        var reach = LedgerOrder.Reach.ofGuards(guards, likeSinceS, model);
         // A window that still gets events is repaired again and again, and one replay is enough.
         LedgerOrder last = known.lastOrder(version);
         boolean replayed = last != null && last.kind() == LedgerOrder.Kind.REPLACE && reach.equals(last.reach());
@@ -138,7 +150,9 @@ final class RecomputeRules {
                 state,
                 version,
                 sealedS,
-                window -> !replayed && known.isGuardedBy(terms, window) && window.startS() <= likeSinceS);
+                window -> !replayed
+                        && window.startS() <= likeSinceS
+                        && guards.stream().anyMatch(each -> known.isGuardedBy(each, window)));
         long epoch = give(LedgerOrder.hold(version, state.timeS(), build, terms.base(), scope.replayAfterS(), reach));
         String gap = scope.gap() == null ? "" : "; its older builds' too, unless the log has them: " + scope.gap();
         state.note(
@@ -147,6 +161,16 @@ final class RecomputeRules {
                 "%s keeps its build, and its windows of the earlier ramp take %s's rows%s"
                         .formatted(version, terms.base(), gap),
                 epoch);
+    }
+
+    /** The guard, and each other one of the same two versions whose windows have copies of an older build's rows. */
+    private List<GuardTerms> withOutdatedPeers(GuardTerms terms, Map<String, Long> sealedS) {
+        Stream<GuardTerms> peers = recomputes().activeGuards(sealedS).stream()
+                .filter(each -> each.number() != terms.number()
+                        && each.candidate().equals(terms.candidate())
+                        && each.base().equals(terms.base())
+                        && recomputes().hasCopiesOfOlderBuild(each, state.config));
+        return Stream.concat(Stream.of(terms), peers).toList();
     }
 
     /** From now on the ledger takes commits only from this build of the version, or a later one. */

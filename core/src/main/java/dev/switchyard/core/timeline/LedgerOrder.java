@@ -1,6 +1,8 @@
 package dev.switchyard.core.timeline;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +31,37 @@ public record LedgerOrder(
      *
      * @param likeSinceS the model was patched at this tick, so its rows as a guard are of its present build only in windows
      *     that start later. A replay replaces the earlier ones, on both sides.
-     * @param onlyGuard unless 0, only this guard's windows change, and the version keeps its own code
+     * @param onlyGuard unless 0, only the windows of this guard and of {@code alsoGuards} change, and the version keeps its own code
      * @param whole whether it covers every unsealed window of the version
      * @param supersedes the epoch of the unfinished recompute whose place it took; 0 if there was none
      * @param modelBuild with {@code onlyGuard}, the build whose rows those windows get; null while they wait for a new one
+     * @param alsoGuards other guards of the same two versions. A version has one hold at a time, and between two a window may seal.
      */
     public record Reach(
             long likeSinceS,
             long onlyGuard,
             boolean whole,
             long supersedes,
-            @Nullable String modelBuild) {}
+            @Nullable String modelBuild,
+            List<Long> alsoGuards) {
+        public Reach {
+            alsoGuards = Objects.requireNonNullElse(alsoGuards, List.of());
+        }
+
+        public Reach(long likeSinceS, long onlyGuard, boolean whole, long supersedes, @Nullable String modelBuild) {
+            this(likeSinceS, onlyGuard, whole, supersedes, modelBuild, List.of());
+        }
+
+        /** Of a repair that leaves the version its own code. */
+        public static Reach ofGuards(List<GuardTerms> guards, long likeSinceS, @Nullable String modelBuild) {
+            List<Long> numbers = guards.stream().map(GuardTerms::number).toList();
+            return new Reach(likeSinceS, numbers.get(0), false, 0, modelBuild, numbers.subList(1, numbers.size()));
+        }
+
+        boolean includes(GuardTerms terms) {
+            return onlyGuard == 0 || onlyGuard == terms.number() || alsoGuards.contains(terms.number());
+        }
+    }
 
     public enum Kind {
         /** Seal none of its windows, and compute them again on the side. */
@@ -72,7 +94,7 @@ public record LedgerOrder(
         return new LedgerOrder(Kind.HOLD, version, atS, build, like, replayAfterS, Map.of(), reach);
     }
 
-    /** Whether only one guard's windows change, and the version keeps its own code. */
+    /** Whether only some guards' windows change, and the version keeps its own code. */
     public boolean repairsOnly() {
         return reach != null && reach.onlyGuard() != 0;
     }
@@ -88,7 +110,7 @@ public record LedgerOrder(
     public boolean follows(GuardTerms terms) {
         return terms.candidate().equals(version)
                 && terms.base().equals(like)
-                && (reach == null || reach.onlyGuard() == 0 || reach.onlyGuard() == terms.number());
+                && (reach == null || reach.includes(terms));
     }
 
     /** Whether a guard's rows in the windows that start then may be from an older build of the model. */

@@ -124,6 +124,61 @@ class RecomputeRulesTest {
                 .isEqualTo(replies.get(0).reply().path("build").asText());
     }
 
+    /** Ramps v2 and rolls it back, which leaves a guard whose last window seals in 90 s. */
+    private void rampAndRollBack() {
+        rig.done(Command.RampStart.of("v2", List.of(50.0, 100.0), 600, false));
+        rig.runUntil(() -> rig.ramp().percent() == 50);
+        rig.runUntil(() -> rig.state.timeS() % 60 == 0);
+        rig.done(new Command.Rollback());
+    }
+
+    private void beginRepair(GuardTerms guard) {
+        Map<String, Long> sealedS = Map.of("v1", rig.state.timeS(), "v2", rig.state.timeS());
+        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS));
+        assertThat(known().hold("v2").repairsOnly()).isTrue();
+    }
+
+    private void repair(GuardTerms guard) {
+        beginRepair(guard);
+        rig.runUntil(() -> known().hold("v2") == null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBasesPatchHoldsTheWindowsOfAllGuardsThatCopiedItsRowsAndOfNoOther(boolean bothCopied) {
+        rampAndRollBack();
+        rampAndRollBack();
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "10"), null));
+        List<GuardTerms> copied = known().guards().subList(0, bothCopied ? 2 : 1);
+        copied.forEach(this::repair);
+
+        rig.send(patch("10", true));
+
+        assertThat(known().guards()).filteredOn(known().hold("v2")::follows).isEqualTo(copied);
+        rig.runUntil(() -> known().hold("v2") == null);
+        assertThat(known().guards())
+                .filteredOn(known().lastOrder("v2")::follows)
+                .isEqualTo(copied);
+    }
+
+    @Test
+    void aBaseWithCopiedRowsIsNotRecomputedWhileTheCandidateTakesAnotherBasesRows() {
+        rig.deployed("v3");
+        rampAndRollBack();
+        rig.done(Command.RampSet.of("v3", 100, Command.By.BUCKETS));
+        rampAndRollBack();
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "10"), null));
+        repair(known().guards().get(0));
+        rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS() - 20);
+        beginRepair(known().guards().get(1));
+
+        assertThat(rig.refused(patch("10", true))).contains("v2's windows are taking v3's rows");
+        rig.frozenAtS.clear();
+        rig.runUntil(() -> known().hold("v2") == null);
+        rig.run(2);
+        rig.done(patch("10", true));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aGuardsRowsStandInForTheLogOnlyIfItAllowsNoDifference(boolean exact) {
