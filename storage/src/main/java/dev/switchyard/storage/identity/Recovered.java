@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * What a store starts from: a snapshot's generations, which must all be there, and then the unbroken chain of later
  * ones in its own folder. The log rebuilds whatever comes after a break.
  *
+ * <p>A snapshot's last generation may reach past the snapshot. It is not believed there, since the log may have lost those
+ * entries, and given their indexes to others. Only the folder's own files follow this replica's log.
+ *
  * @param coveredThrough every identity up to this log index is in the volumes, or forgotten
  */
 record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
@@ -31,13 +34,26 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
     /** A power cut tears what the kernel had not written back. That is routine, so it is found before the replica votes. */
     private static final long UNSYNCED_MS = 45_000;
 
-    /** All the segments of one generation, or of several that were merged. */
-    private record Generation(List<Segment> parts, boolean inSnapshot) {
+    /**
+     * All the segments of one generation, or of several that were merged.
+     *
+     * @param believedThrough a log index
+     */
+    private record Generation(List<Segment> parts, boolean inSnapshot, long believedThrough) {
         long afterIndex() {
             return parts.get(0).key().afterIndex();
         }
 
         Segment.End end() {
+            Segment.End stored = storedEnd();
+            return new Segment.End(Math.min(stored.index(), believedThrough), stored.keepThrough(), stored.closedAtS());
+        }
+
+        boolean isCut() {
+            return storedEnd().index() > believedThrough;
+        }
+
+        private Segment.End storedEnd() {
             return Objects.requireNonNull(parts.get(parts.size() - 1).header().end());
         }
 
@@ -53,13 +69,14 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
      */
     static Recovered from(Path folder, @Nullable Path snapshot, long snapshotIndex, long lastIndex, long latenessS)
             throws IOException {
-        Extent promised = snapshot == null ? Extent.WHOLE : Extent.read(snapshot);
-        List<Generation> shared = snapshot == null ? List.of() : generations(snapshot, true);
+        Extent promised =
+                snapshot == null ? Extent.WHOLE : Extent.read(snapshot).through(snapshotIndex);
+        List<Generation> shared = snapshot == null ? List.of() : generations(snapshot, true, snapshotIndex);
         if (shared.stream().mapToInt(each -> each.parts.size()).sum() != promised.segments()) {
             throw new DamageException("the snapshot " + snapshot + " has missing or damaged identity files");
         }
         Extent extent = newer(promised, cachedExtent(folder).through(lastIndex), snapshotIndex, latenessS);
-        List<Generation> cached = generations(folder, false).stream()
+        List<Generation> cached = generations(folder, false, Long.MAX_VALUE).stream()
                 .filter(each -> each.end().index() <= lastIndex)
                 .toList();
         List<Generation> chain = chain(shared, cached, extent.forgottenThrough(), snapshotIndex);
@@ -70,9 +87,7 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
         extent.write(folder);
         List<Segment> segments = gather(chain, folder);
         List<Volume> volumes = StoredVolumes.match(segments, tags, folder);
-        long chained = chain.isEmpty()
-                ? -1
-                : Math.min(lastIndex, chain.get(chain.size() - 1).end().index());
+        long chained = chain.isEmpty() ? -1 : chain.get(chain.size() - 1).end().index();
         return new Recovered(volumes, extent, Math.max(chained, Math.max(snapshotIndex, extent.forgottenThrough())));
     }
 
@@ -101,8 +116,9 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
     private static List<Generation> chain(
             List<Generation> shared, List<Generation> cached, long afterIndex, long snapshotIndex) {
         long syncedMs = cached.stream().mapToLong(Generation::writtenMs).max().orElse(0) - UNSYNCED_MS;
+        // Of two that are alike the first is taken, so one that is cut is copied only once.
         List<Generation> all = Stream.concat(shared.stream(), cached.stream())
-                .sorted(Comparator.comparingLong(Generation::afterIndex))
+                .sorted(Comparator.comparingLong(Generation::afterIndex).thenComparing(Generation::isCut))
                 .toList();
         List<Generation> chain = new ArrayList<>();
         long covered = afterIndex;
@@ -152,7 +168,7 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
         List<Segment> segments = new ArrayList<>();
         for (Generation generation : chain) {
             for (Segment part : generation.parts) {
-                Segment own = generation.inSnapshot ? part.linkInto(folder) : part;
+                Segment own = generation.inSnapshot ? takeIn(part, generation, folder) : part;
                 own.closeGeneration(generation.end());
                 own.markSynced();
                 if (generation.inSnapshot) {
@@ -164,13 +180,20 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
         return segments;
     }
 
+    private static Segment takeIn(Segment part, Generation shared, Path folder) throws IOException {
+        return shared.isCut() && part.header().end() != null
+                ? SegmentFormat.copyEndingAt(part, shared.end().index(), folder)
+                : part.linkInto(folder);
+    }
+
     /** The whole generations in a folder, oldest first. */
-    private static List<Generation> generations(Path folder, boolean inSnapshot) throws IOException {
+    private static List<Generation> generations(Path folder, boolean inSnapshot, long believedThrough)
+            throws IOException {
         Map<Segment.Key, Segment> segments = new HashMap<>();
         readable(folder, Segment.FILE_PREFIX, SegmentFormat::open).forEach(each -> segments.put(each.key(), each));
         return segments.values().stream()
                 .filter(first -> first.key().offset() == 0)
-                .map(first -> new Generation(whole(first, segments), inSnapshot))
+                .map(first -> new Generation(whole(first, segments), inSnapshot, believedThrough))
                 .filter(generation -> !generation.parts.isEmpty())
                 .sorted(Comparator.comparingLong(Generation::afterIndex))
                 .toList();

@@ -1,12 +1,15 @@
 package dev.switchyard.storage.identity;
 
 import dev.switchyard.protocol.DamageException;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
@@ -33,6 +36,7 @@ enum SegmentFormat {
     /** An entry is the low word, and here the {@link #upper} one. The two share a byte. */
     static final int UPPER_AT = 3;
 
+    private static final int END_INDEX_AT = 32;
     private static final int MAX_BLOCKS = 1 << 16;
     private static final int UNDATED_BLOCK_ENTRIES = 64;
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -131,6 +135,24 @@ enum SegmentFormat {
         Checksums.seal(bytes, 0, CURRENT.headerBytes, Checksums.UNNUMBERED);
         out.position(CURRENT.headerBytes).asIntBuffer().put(entriesBefore);
         return bytes;
+    }
+
+    /** Copies a generation's last segment, with another index for its end. Its blocks keep their checksums. */
+    static Segment copyEndingAt(Segment last, long endIndex, Path folder) throws IOException {
+        SegmentFormat format = last.header().format();
+        int checked = format == CURRENT ? format.headerBytes : format.position(last.header(), 0, 0);
+        Path copy = Files.createFile(folder.resolve(last.file().getFileName()));
+        try (InputStream in = Files.newInputStream(last.file());
+                FileOutputStream out = new FileOutputStream(copy.toFile())) {
+            byte[] header = Arrays.copyOf(in.readNBytes(checked), checked);
+            Checksums.check(header, 0, checked, Checksums.UNNUMBERED);
+            LONG.set(header, END_INDEX_AT, endIndex);
+            Checksums.seal(header, 0, checked, Checksums.UNNUMBERED);
+            out.write(header);
+            in.transferTo(out);
+            out.getFD().sync();
+        }
+        return open(copy);
     }
 
     /** Reads and checks the header. */

@@ -179,32 +179,89 @@ class LongMemoryTest {
         }
     }
 
-    /** A known issue. The build fails once it is mended: then assert the right count, and take it out of the README. */
-    @Test
-    void aMergedFileThatReachesPastALostLogStillHidesNewIdentitiesFromTheNextStart() throws IOException {
+    /** The file is merged, or is the first after empty generations. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotsFileThatReachesPastALostLogHidesNoNewIdentitiesFromLaterStartsOrOtherReplicas(boolean merged)
+            throws IOException {
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        Path next = Files.createDirectory(root.resolve("next"));
+        Model.Entry kept;
         long lastIndex;
         try (DiskIdentityStore store = open("a", null, -1)) {
-            lastIndex = fill(store, 10, 10).index();
-            fill(store, 200, 10);
-            try (IdentitySnapshot files = store.snapshot(lastIndex)) {
-                files.writeTo(snapshot);
-            }
+            kept = fill(store, 9, 10);
+            lastIndex = fill(store, 1, merged ? 10 : 0).index();
+            fill(store, merged ? 200 : 1, 10);
+            writeSnapshot(store, lastIndex, snapshot);
         }
         var other = new Model.Entry(
                 lastIndex + 1, new Model(77).append(100, true, 5).ids(), 10, 10, true, 16);
-        var host = Model.host(() -> allowance, Runnable::run);
-        try (DiskIdentityStore store =
-                DiskIdentityStore.open(root.resolve("a"), snapshot, lastIndex, lastIndex, host)) {
-            store.load(Runnable::run);
+        try (DiskIdentityStore store = openCut(snapshot, lastIndex)) {
             Model.apply(other, store);
             assertThat(Model.count(store, other.ids(), other.timeS())).isEqualTo(100);
         }
-        try (DiskIdentityStore store = open("a", snapshot, lastIndex)) {
-            Model.apply(other, store);
-            int found = Model.count(store, other.ids(), other.timeS());
-            assertThatThrownBy(() -> assertThat(found).isEqualTo(100)).isInstanceOf(AssertionError.class);
+        for (String replica : List.of("a", "a", "b", "b")) {
+            try (DiskIdentityStore store = open(replica, snapshot, lastIndex)) {
+                Model.apply(other, store);
+                assertThat(Model.count(store, other.ids(), other.timeS())).isEqualTo(100);
+                assertThat(Model.count(store, kept.ids(), kept.timeS())).isEqualTo(10);
+                assertThat(store.covers(other.index() + 1)).isFalse();
+            }
         }
+        try (DiskIdentityStore store = open("a", snapshot, lastIndex)) {
+            writeSnapshot(store, other.index(), next);
+        }
+        try (DiskIdentityStore store = open("c", next, other.index())) {
+            assertThat(Model.count(store, other.ids(), other.timeS())).isEqualTo(100);
+            assertThat(Model.count(store, kept.ids(), kept.timeS())).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void aReplicasOwnFileIsBelievedPastItsSnapshotSoThatAStartReplaysNothing() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        long index;
+        long lastIndex;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            index = fill(store, 10, 10).index();
+            lastIndex = fill(store, 200, 10).index();
+            writeSnapshot(store, index, snapshot);
+        }
+        try (DiskIdentityStore store = open("a", snapshot, index)) {
+            assertThat(store.covers(lastIndex)).isTrue();
+        }
+    }
+
+    /** A known issue. The build fails once it is mended: then assert the right count, and take it out of the README. */
+    @Test
+    void aSnapshotsFileThatReachesPastALostLogStillCallsTheLostEventsDuplicates() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        long lastIndex;
+        Model.Entry lost;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            lastIndex = fill(store, 10, 10).index();
+            lost = fill(store, 1, 10);
+            fill(store, 200, 10);
+            writeSnapshot(store, lastIndex, snapshot);
+        }
+        try (DiskIdentityStore store = openCut(snapshot, lastIndex)) {
+            int found = Model.count(store, lost.ids(), lost.timeS());
+            assertThatThrownBy(() -> assertThat(found).isZero()).isInstanceOf(AssertionError.class);
+        }
+    }
+
+    private static void writeSnapshot(DiskIdentityStore store, long index, Path into) throws IOException {
+        try (IdentitySnapshot files = store.snapshot(index)) {
+            files.writeTo(into);
+        }
+    }
+
+    /** Replica "a", whose log is lost back to its snapshot. */
+    private DiskIdentityStore openCut(Path snapshot, long index) throws IOException {
+        DiskIdentityStore store = DiskIdentityStore.open(
+                root.resolve("a"), snapshot, index, index, Model.host(() -> allowance, Runnable::run));
+        store.load(Runnable::run);
+        return store;
     }
 
     private static Allowance sweeping(int volumes) {
