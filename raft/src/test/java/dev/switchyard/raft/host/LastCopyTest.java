@@ -112,6 +112,24 @@ class LastCopyTest {
 
     @Test
     void snapshotsThatAreAllDamagedInDifferentPlacesMendEachOther() throws IOException {
+        startDamagedInDifferentPlaces(true);
+
+        hosts.append(3, 100);
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    @Test
+    void aSnapshotThatItsMachineCannotMakeAgainIsNotSalvaged() throws IOException {
+        startDamagedInDifferentPlaces(false);
+        await("each was asked", () -> ABC.stream().allMatch(name -> hosts.hindrances(name).refusedSalvage));
+        hosts.append(3, 100);
+        assertThat(ABC).noneMatch(name -> hosts.status(name).current());
+
+        hosts.hindrances(second).salvages = true;
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    private void startDamagedInDifferentPlaces(boolean salvages) throws IOException {
         for (int i = 0; i < ABC.size(); i++) {
             hosts.machine(ABC.get(i)).trimKeeping(3 + i).join();
         }
@@ -123,12 +141,9 @@ class LastCopyTest {
             Files.write(bulkOf(name), bulk);
             hosts.hindrances(name).checksBulk = true;
             hosts.hindrances(name).bearsDamage = true;
-            hosts.hindrances(name).salvages = true;
+            hosts.hindrances(name).salvages = salvages;
         }
         startAll();
-
-        hosts.append(3, 100);
-        hosts.assertAllHeldBy(ABC);
     }
 
     @ParameterizedTest

@@ -49,6 +49,7 @@ final class ListMachine implements Salvageable {
         volatile byte bulkByte;
         volatile boolean bearsDamage;
         volatile boolean salvages;
+        volatile boolean refusedSalvage;
     }
 
     ListMachine(Replica replica, Hindrances hindrances) {
@@ -76,6 +77,7 @@ final class ListMachine implements Salvageable {
 
     @Override
     public boolean canSalvage(long index) {
+        hindrances.refusedSalvage |= !hindrances.salvages;
         return hindrances.salvages;
     }
 

@@ -73,13 +73,15 @@ final class LedgerMachine implements Salvageable {
 
     private final Replica replica;
     private final Shared node;
-    private final Loop loop = new Loop("ledger");
+    private final Loop loop = new Loop("ledger", this::spoil);
     private final List<Parked> parked = new ArrayList<>();
     private final ReadBarrier barrier = new ReadBarrier(() -> state().reads(), this::checkLeading);
     private volatile @Nullable Open open;
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
     private boolean looking;
+    /** The damage that has left the state half changed. It is then out of use until the next restore. */
+    private @Nullable String spoiledBy;
     /** A snapshot from this entry on holds no part of a window, as one from the middle of a restore may. */
     private volatile long wholeFromIndex = Long.MAX_VALUE;
 
@@ -146,8 +148,19 @@ final class LedgerMachine implements Salvageable {
     private void restore(@Nullable Path snapshot, History history) {
         loop.await(() -> {
             shut();
-            WriteBehindStore sealed = new WriteBehindStore(history.open());
-            DiskRowFiles files = new DiskRowFiles(folder.resolve("rows"), snapshot, Loop::nowMs);
+            spoiledBy = null;
+            try {
+                load(snapshot, new WriteBehindStore(history.open()));
+            } catch (UncheckedIOException e) {
+                throw e.getCause(); // Damage must reach the replica, which can mend it.
+            }
+        });
+    }
+
+    private void load(@Nullable Path snapshot, WriteBehindStore sealed) throws IOException {
+        DiskRowFiles files = null;
+        try {
+            files = new DiskRowFiles(folder.resolve("rows"), snapshot, Loop::nowMs);
             RowSpace space = new RowSpace(files, node.memory.merges()::execute);
             LedgerState state = new LedgerState(
                     settings,
@@ -158,24 +171,32 @@ final class LedgerMachine implements Salvageable {
                     problem -> LOG.error("The ledger {}", problem));
             state.limitMemory(node.memory.shareBytes());
             open = new Open(state, sealed, space, files, new LedgerSnapshot(folder.resolve("packs")));
-            long stateBytes = snapshot == null ? 0 : read(snapshot, state);
+            long stateBytes = snapshot == null ? 0 : LedgerSnapshot.read(snapshot, state::read);
             snapshots.restart(state.timeS(), stateBytes);
-        });
+        } catch (IOException | UncheckedIOException e) {
+            open = null;
+            sealed.close(); // Or its lock would keep this process from opening the folder again.
+            if (files != null) {
+                files.close();
+            }
+            throw e;
+        }
     }
 
-    /** Damage must reach the replica as an {@link IOException}, which it can mend. */
-    private static long read(Path snapshot, LedgerState state) throws IOException {
-        try {
-            return LedgerSnapshot.read(snapshot, state::read);
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
-        }
+    /** An entry cannot be skipped, or a later one would take its adjustments' numbers. So this replica's run ends. */
+    private void spoil(RuntimeException damage) {
+        spoiledBy = String.valueOf(damage.getMessage());
+        resign();
+        replica.damaged(spoiledBy);
     }
 
     @Override
     public void apply(long index, Bytes entry) {
         LedgerState.Prepared prepared = new LedgerState.Prepared(entry); // Reads go on meanwhile.
         loop.awaitOnEitherThread(() -> {
+            if (spoiledBy != null) {
+                return;
+            }
             state().apply(prepared);
             poll();
             // A snapshot would queue behind the windows that are being stored, and hold up other writes meanwhile.
@@ -211,7 +232,7 @@ final class LedgerMachine implements Salvageable {
     public void leading(boolean leading) {
         loop.execute(() -> {
             resign();
-            if (leading && open != null) {
+            if (leading && open != null && spoiledBy == null) {
                 LedgerLeader started = state().lead(
                                 new ReplicaLog(replica, loop, () -> {}),
                                 ThreadLocalRandom.current().nextLong());
@@ -380,7 +401,10 @@ final class LedgerMachine implements Salvageable {
     }
 
     private void review() {
-        if (open != null) {
+        if (spoiledBy != null) {
+            replica.damaged(spoiledBy); // One that is starting does not hear it.
+        } else if (open != null) {
+            open.sealed.requireSound();
             open.state.limitMemory(node.memory.shareBytes());
             node.memory.report(group, open.space.usage());
             DiskRowFiles files = open.files;

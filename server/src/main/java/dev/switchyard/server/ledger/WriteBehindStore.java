@@ -29,7 +29,8 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
     private record Unstored(long position, Bytes header, Rows rows) {}
 
     private final RocksSealedStore store;
-    private final Loop writer = new Loop("sealer");
+    private volatile @Nullable RuntimeException damage;
+    private final Loop writer = new Loop("sealer", failure -> damage = failure);
 
     /** A window leaves it only once it is in the store, so a read must look here first. */
     private final Map<Window, Unstored> unstored = new ConcurrentHashMap<>();
@@ -101,6 +102,14 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
         return new Adjustments(store.adjustments());
     }
 
+    /** Throws if a window could not be stored for damage. The store then lacks it for good. */
+    void requireSound() {
+        RuntimeException met = damage;
+        if (met != null) {
+            throw met;
+        }
+    }
+
     boolean isStoring() {
         return !unstored.isEmpty() || pendingSnapshots.get() > 0;
     }
@@ -112,8 +121,14 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
     void snapshotLater(Consumer<Consumer<Path>> task) {
         pendingSnapshots.incrementAndGet();
         writer.execute(() -> {
-            task.accept(store::snapshotTo);
-            pendingSnapshots.decrementAndGet();
+            try {
+                task.accept(into -> {
+                    requireSound();
+                    store.snapshotTo(into);
+                });
+            } finally {
+                pendingSnapshots.decrementAndGet();
+            }
         });
     }
 

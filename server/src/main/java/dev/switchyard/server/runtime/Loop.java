@@ -1,5 +1,6 @@
 package dev.switchyard.server.runtime;
 
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.transport.Loops;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,8 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +31,15 @@ public final class Loop implements Executor, AutoCloseable {
 
     private final AtomicInteger queued = new AtomicInteger();
 
+    private final @Nullable Consumer<RuntimeException> onDamage;
+
     public Loop(String name) {
+        this(name, null);
+    }
+
+    /** @param onDamage takes a task's failure on a damaged file, in its turn, and must put the state out of use */
+    public Loop(String name, @Nullable Consumer<RuntimeException> onDamage) {
+        this.onDamage = onDamage;
         executor = Loops.start(name);
     }
 
@@ -81,6 +92,8 @@ public final class Loop implements Executor, AutoCloseable {
                 work.run();
             } catch (IOException e) {
                 done.completeExceptionally(e);
+            } catch (RuntimeException e) {
+                takeDamage(e);
             }
             done.complete(null);
         });
@@ -91,11 +104,23 @@ public final class Loop implements Executor, AutoCloseable {
         }
     }
 
+    /** Throws any other failure again. */
+    private void takeDamage(RuntimeException failure) {
+        if (onDamage == null || !DamageException.isDamage(failure)) {
+            throw failure;
+        }
+        onDamage.accept(failure);
+    }
+
     private Runnable guarded(Runnable task) {
         return () -> {
             turn.lock();
             try {
-                task.run();
+                try {
+                    task.run();
+                } catch (RuntimeException e) {
+                    takeDamage(e);
+                }
             } catch (Throwable e) {
                 if (!executor.isShutdown()) {
                     LOG.error("Stopping this node, because it cannot trust its own state", e);

@@ -1,9 +1,13 @@
 package dev.switchyard.server.ledger;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchyard.core.spill.RunSet;
+import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.storage.RocksSealedStore;
 import java.io.IOException;
@@ -48,6 +52,30 @@ class WriteBehindStoreTest {
             assertThat(restored.header(BEFORE)).isNotNull();
             assertThat(restored.header(AFTER)).isNull();
             assertThat(restored.adjustments().get(KEY).copy()).asString().isEqualTo("before");
+        }
+    }
+
+    @Test
+    void aWindowThatMeetsDamageAsItIsStoredStaysReadableAndNoSnapshotLacksIt() throws IOException {
+        Path damaged = Files.createDirectory(root.resolve("damaged"));
+        try (RocksSealedStore store = RocksSealedStore.open(root.resolve("live"), null)) {
+            store.put(BEFORE, 0, Bytes.of(new byte[5_000]), Source.empty()); // It fills a block.
+            store.put(new Window(60, 120), 1, Bytes.utf8("neighbour"), Source.empty());
+            store.snapshotTo(damaged);
+        }
+        Path table = LedgerMachineTest.tableOf(damaged);
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[new String(bytes, ISO_8859_1).indexOf("neighbour")] ^= 1;
+        Files.write(table, bytes);
+        Path next = Files.createDirectory(root.resolve("next"));
+        try (var store = new WriteBehindStore(RocksSealedStore.openDamaged(root.resolve("live"), damaged))) {
+            store.seal(AFTER, 2, Bytes.utf8("after"), RunSet.NONE, () -> {});
+            CompletableFuture<Throwable> failure = new CompletableFuture<>();
+            store.snapshotLater(history -> failure.complete(catchThrowable(() -> history.accept(next))));
+
+            assertThat(failure.join()).matches(DamageException::isDamage);
+            assertThat(next).isEmptyDirectory();
+            assertThat(store.header(AFTER)).isNotNull();
         }
     }
 }
