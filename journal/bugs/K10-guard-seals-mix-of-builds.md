@@ -23,6 +23,11 @@ build can compute events that are gone.
 a window sealed before that. Now `patch --recompute` holds the candidate's windows in the same entry, and the leader does so as soon as it sees a plain patch. The replay begins after the fence.
 The simulator's checker does not see this race: it accepts a sealed window with the base's rows up to a repair and the candidate's after it.
 
+**Still open.** That case of a plain `patch` with too short a log is a known issue, which `repair_without_log_keeps_both_builds.py` shows. Three fixes were weighed, and none was built.
+Holding the window gains nothing: its events are gone, so only `waive` could free it, with the candidate's wrong rows. Refusing the patch would leave a stuck or wrong base
+in place until the guard ends, and a stuck base keeps the guard from ending. What is left to try is that a guard keeps the log from its oldest unsealed window, whatever the retention.
+That would take disk that an operator has said not to use, in every guarded ramp, so it needs a run under load.
+
 **Rejected.** Having the base's recompute replace its guard rows at once. That would roll back a finished ramp between the two commands that fix a shared bug, and one version's
 hold would have to stop another's sealing.
 
