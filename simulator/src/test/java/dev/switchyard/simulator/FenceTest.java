@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,7 @@ class FenceTest {
         List<StaleBackfills.Stale> stale = ledger.reads().staleBackfills();
         assertThat(stale).extracting(StaleBackfills.Stale::window).containsExactly(WINDOW);
         assertThat(stale.get(0).buckets().stream()).containsExactly(Partitioner.bucket("acme"));
+        assertThat(ledger.reads().summary().toMend()).isEqualTo(stale);
         offer(List.of(stale.get(0).mended(Map.of("v1", "v1-b0"))));
         assertThat(ledger.reads().staleBackfills()).isEqualTo(stale);
         offer(List.of(stale.get(0).mended(Map.of("v1", "v1-b1"))));
@@ -118,6 +120,34 @@ class FenceTest {
                 .extracting(share -> share.version()
                         + Stream.of("old", "new").filter(share.meters()).toList())
                 .containsExactly("v1[old]", "v2[new]");
+    }
+
+    @Test
+    void theCandidateNeverStandsInForABaseThatIsPatchedOrRetired() {
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", 0, List.of("new"));
+        timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), guard, null, SETTINGS);
+        Window guarded = new Window(2, timeline.routing().newest().effectiveFromS());
+        tickThrough(10);
+        timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS);
+        order(LedgerOrder.fence("v1", timeline.timeS(), "v1-b3"));
+        StaleBackfills.Stale repaired = new StaleBackfills.Stale(2, guarded, BucketSet.ALL, "v2", null, "v1");
+        StaleBackfills.Stale rolledBack = new StaleBackfills.Stale(2, guarded, BucketSet.ALL, "v2", "v2-b1", "v1");
+
+        assertThat(mendersOf(repaired, "v1-b3", "v2-b2")).containsOnly("v1");
+        assertThat(mendersOf(rolledBack, "v1-b3", "v2-b2")).containsOnly("v1");
+        assertThat(mendersOf(repaired, "v2-b2")).containsOnly("v1");
+        assertThat(menderOf(rolledBack, "v2-b2")).isEqualTo("v1");
+        order(LedgerOrder.of(LedgerOrder.Kind.WAIVE, "v2", timeline.timeS()));
+        assertThat(mendersOf(repaired, "v1-b3", "v2-b2")).containsOnly("v1");
+        assertThat(mendersOf(rolledBack, "v1-b3", "v2-b2")).containsOnly("v1");
+    }
+
+    private void order(LedgerOrder order) {
+        timeline = timeline.withEpoch(timeline.routing().newest().owners(), Map.of(), null, order, SETTINGS);
+    }
+
+    private Stream<String> mendersOf(StaleBackfills.Stale stale, String... builds) {
+        return stale.menders(deployed(builds), timeline.routing()).stream().map(StaleBackfills.Share::version);
     }
 
     private String menderOf(StaleBackfills.Stale stale, String... builds) {
@@ -168,6 +198,30 @@ class FenceTest {
         assertThat(ledger.reads().isSealed(WINDOW)).isTrue();
     }
 
+    @Test
+    void aVersionIsNotDrainedWhileItsPartnersRecomputeHoldsAWindowOfBoth() {
+        Map<String, BucketSet> both = Map.of(
+                "v1", BucketSet.of(IntStream.range(1, Partitioner.BUCKETS)), "v2", BucketSet.of(IntStream.of(0)));
+        timeline = timeline.withEpoch(both, Map.of(), SETTINGS);
+        tickThrough(0);
+        timeline = timeline.withEpoch(V1, Map.of(), SETTINGS);
+        tickThrough(3);
+        commitAll("v1-b0");
+        give(LedgerOrder.hold("v1", timeline.timeS(), "v1-b1", null, 0L, null));
+        commitAll("v2-b0");
+        assertThat(ledger.reads().isSealed(WINDOW)).isFalse();
+        assertThat(isDrained("v2")).isFalse();
+
+        give(LedgerOrder.of(LedgerOrder.Kind.RELEASE, "v1", timeline.timeS()));
+        assertThat(ledger.reads().isSealed(WINDOW)).isTrue();
+        assertThat(isDrained("v2")).isTrue();
+    }
+
+    private boolean isDrained(String version) {
+        return ledger.reads().summary().lanes().stream()
+                .anyMatch(lane -> lane.lane().equals(Lane.owner(version)) && lane.drained());
+    }
+
     private void give(LedgerOrder order) {
         timeline = timeline.withEpoch(V1, Map.of(), null, order, SETTINGS);
         apply(List.of());
@@ -181,7 +235,7 @@ class FenceTest {
     }
 
     private void commitAll(String build) {
-        Lane owner = Lane.owner("v1");
+        Lane owner = Lane.owner(build.substring(0, 2));
         long fromS = ledger.reads().cursors(0).busy().stream()
                 .filter(cursor -> cursor.lane().equals(owner))
                 .findAny()

@@ -46,11 +46,14 @@ public record StaleBackfills(SortedStore store) {
             String version,
             @Nullable String build,
             @Nullable String like) {
-        /** Who is to compute them. No guard sees that, so in a guarded window the base computes all that must match it. */
+        /**
+         * Who is to compute them. No guard sees that, so in a guarded window the base computes all that must match it. No
+         * other version stands in for a base that is retired.
+         */
         public List<Share> menders(Map<String, Build> deployed, Routing routing) {
             String own = mender(deployed, routing);
             GuardTerms guard = routing.guardOf(window.startS());
-            if (guard == null || !guard.candidate().equals(version) || !deployed.containsKey(guard.base())) {
+            if (guard == null || !guard.candidate().equals(version)) {
                 return List.of(new Share(own, meter -> true));
             }
             Predicate<String> exempt = guard.expectDiff()::contains;
@@ -64,11 +67,23 @@ public record StaleBackfills(SortedStore store) {
             if (own != null && own.id().equals(build)) {
                 return version;
             }
+            if (like != null && (build == null || (deployed.containsKey(like) && wasGuardedBy(like, routing)))) {
+                // Whatever patches that base has had, since nothing has checked the candidate's own build.
+                return like;
+            }
             String base = BackfillStep.baseOf(routing, deployed.keySet());
             if (like != null && deployed.containsKey(like) && (like.equals(base) || !wasPatchedSince(like, routing))) {
                 return like;
             }
             return own != null ? version : base;
+        }
+
+        /** Even if that guard is waived by now. */
+        private boolean wasGuardedBy(String base, Routing routing) {
+            GuardTerms guard = routing.at(window.startS()).guard();
+            return guard != null
+                    && guard.candidate().equals(version)
+                    && guard.base().equals(base);
         }
 
         /** Since the recompute began, which is when it took that version's code. */

@@ -2,6 +2,7 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.StaleBackfills;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.control.cluster.Retention;
@@ -9,6 +10,7 @@ import dev.switchyard.core.ledger.reply.AsOf;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.LedgerVitals;
 import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
@@ -255,6 +257,7 @@ public final class LedgerReads {
                 recent,
                 shadows.comparisons(),
                 guarding.sealing().withBackfill(archive.adjustments.finding()),
+                Unfinished.in(adjustments().store()).toMend(),
                 vitals.ignoredCommits(),
                 vitals.refusedCommits(),
                 vitals.memory());
@@ -267,18 +270,19 @@ public final class LedgerReads {
                 new LedgerSummary.Memory(space.memoryBytes(), space.limitBytes(), holdAfterS() < progress.timeS()));
     }
 
-    /** A window that it shares with a slower version is not sealed, however far it has come itself. */
+    /** A window that it shares with a slower version, or with one that is being recomputed, is not sealed, however far it has come itself. */
     private boolean isDrained(Lane lane, LaneCursors cursors) {
         if (lane.shadow()) {
             return lane.role() == Lane.Role.SHADOW
                     ? shadows.isDrained(lane)
                     : cursors.lowestS() >= cursors.busyUntilS();
         }
+        Map<String, Long> sealedS = Sealing.sealedOf(lane.version(), progress.sealedS(), progress.holds());
         return cursors.lowestS() >= cursors.busyUntilS()
                 && progress.routing().epochs().stream()
                         .filter(epoch -> !epoch.buckets(lane).isEmpty())
                         .flatMap(epoch -> epoch.owners().keySet().stream())
-                        .allMatch(partner -> progress.sealedS(partner) >= cursors.busyUntilS());
+                        .allMatch(partner -> sealedS.getOrDefault(partner, 0L) >= cursors.busyUntilS());
     }
 
     private LedgerSummary.WindowState state(Window window) {

@@ -398,7 +398,8 @@ public final class ControlLeader {
             objection = RetirementCheck.objection(state.timeline, retire.version(), state.settings, recentLedger());
             objection = objection != null
                     ? objection
-                    : RetirementCheck.duty(state.timeline, retire.version(), state.settings, recentLedger());
+                    : RetirementCheck.duty(
+                            state.timeline, retire.version(), state.config.builds(), state.settings, recentLedger());
         } else if (request.command() instanceof Command.RemoveNode remove && census.up(remove.node(), nowMs) != null) {
             objection = remove.node() + " is running and would join again; stop it first";
         } else if (request.command() instanceof Command.ConfirmTime confirmed) {

@@ -6,6 +6,7 @@ import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,12 @@ final class RetirementCheck {
     }
 
     /** Why a version that owns no window cannot retire either; null if it can. */
-    static @Nullable String duty(Timeline timeline, String version, Settings settings, @Nullable LedgerSummary ledger) {
+    static @Nullable String duty(
+            Timeline timeline,
+            String version,
+            Map<String, Build> deployed,
+            Settings settings,
+            @Nullable LedgerSummary ledger) {
         Recomputes known = new Recomputes(timeline, settings);
         boolean recomputing = ledger == null
                 ? known.lastOrder(version) != null
@@ -35,6 +41,19 @@ final class RetirementCheck {
                         terms.base().equals(version) || terms.candidate().equals(version))
                 .map(terms -> "the guard compares %s with %s until their windows have sealed; try again after %s"
                         .formatted(terms.candidate(), terms.base(), Words.time(known.endsAtS(terms))))
+                .findFirst()
+                .orElseGet(() -> ledger == null ? null : mending(timeline.routing(), version, deployed, ledger));
+    }
+
+    /** Why a version must stay for the backfills of a recomputed window, which outlast its seal; null if it need not. */
+    private static @Nullable String mending(
+            Routing routing, String version, Map<String, Build> deployed, LedgerSummary ledger) {
+        return ledger.toMend().stream()
+                .filter(stale -> stale.menders(deployed, routing).stream()
+                        .anyMatch(share -> share.version().equals(version)))
+                .map(stale ->
+                        "%s has yet to restate the backfills of the recomputed window %s; try again once that has sealed and they are done"
+                                .formatted(version, stale.window()))
                 .findFirst()
                 .orElse(null);
     }

@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger.reply;
 
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Window;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.List;
  * @param lanes every lane that an epoch has named, but for those that drained over an hour ago
  * @param recent the states of the newest opened windows of each size, oldest first
  * @param comparisons the newest ones of shadows on trial, oldest first
+ * @param toMend the backfills that recomputes have yet to restate
  */
 public record LedgerSummary(
         long timeS,
@@ -20,6 +22,7 @@ public record LedgerSummary(
         List<WindowState> recent,
         List<Comparison> comparisons,
         Sealing sealing,
+        List<StaleBackfills.Stale> toMend,
         long ignoredCommits,
         long refusedCommits,
         Memory memory) {

@@ -3,6 +3,7 @@ package dev.switchyard.core.control.leader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Grant;
@@ -16,6 +17,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,19 @@ class CommandsTest {
         assertThat(rig.refused(new Command.Rollback())).contains("retired");
         assertThat(rig.refused(set("v1", 1))).contains("retired");
         assertThat(rig.refused(new Command.Deploy("v1", null, Map.of()))).contains("never reused");
+    }
+
+    @Test
+    void aGuardsBaseDoesNotRetireUntilItHasRestatedItsWindowsBackfills() {
+        rig.done(Command.RampStart.of("v2", List.of(50.0, 100.0), 20, false));
+        rig.runUntil(() -> !rig.buckets("v2").isEmpty());
+        Window guarded = new Window(10, rig.state.timeline().routing().newest().effectiveFromS());
+        rig.toMend.add(new StaleBackfills.Stale(5, guarded, BucketSet.ALL, "v2", "v2-b1", null));
+        rig.run(300);
+        assertThat(rig.refused(new Command.Retire("v1"))).contains("backfills");
+        rig.toMend.clear();
+        rig.run(1);
+        rig.done(new Command.Retire("v1"));
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
@@ -92,6 +93,7 @@ final class Rig {
     final Map<Lane, Long> frozenAtS = new HashMap<>();
     final Deque<Bytes> uncommitted = new ArrayDeque<>();
     final List<Comparison> comparisons = new ArrayList<>();
+    final List<StaleBackfills.Stale> toMend = new ArrayList<>();
     final long[] traffic = new long[Partitioner.BUCKETS];
     BiFunction<String, WorkerReport, WorkerReport> worker = (node, healthy) -> healthy;
     /** For the nodes that are not in {@link #strains}. */
@@ -427,6 +429,7 @@ final class Rig {
                         List.of(),
                         List.copyOf(comparisons),
                         sealing(sealedS, closed),
+                        List.copyOf(toMend),
                         0,
                         0,
                         new LedgerSummary.Memory(0, 1, false)),
