@@ -27,3 +27,6 @@ Patience from the founding on was not tried, since it would slow every failover 
 **A regression.** The first version, which the table measured, counted every change of leader. A tester, a model, showed that after three drains a frozen leader then took 4.2 s to replace. Now only a change that follows silence counts.
 
 **Test.** `ColdStartTest`. With real replicas, three stalls of 2.5 s each caused an election and the fourth none. That was run by hand: it takes 20 s, and needs three elections within a time.
+
+**A lead for a test of what is left.** Three nodes with 200 logs and 2,000 events/s were confined to one busy core. In 45 s they logged `has no leader` 1,290 times, and on four cores never. That is one run each.
+It was not tried on an idle core, and that count does not tell an election from a handover. With 60 logs the nodes logged only 82 lines of any kind.

@@ -25,3 +25,7 @@ It left a quarter as many refusals and a higher rate later on, but the collapse 
 Fewer handshakes at a time would help ingest, but a node cannot tell an operator's from a sender's, and [they must get through](../connection-rush.md#three-times-as-many).
 
 **Test.** None, since it is only a time on a busy machine. `rush` repeats it.
+
+**A failed try at a test.** A script compared the rate of 48 steady senders before and during a rush, one or two runs each, on a busy machine. Where they shared their processes with the 9,000, acks fell from 450,000/s to
+nearly none, but those processes were saturated. With the 48 in a process of their own, warm nodes never acknowledged under 200,000/s in all. Cold ones took 50,000 and 60,000/s in the first four seconds, against 130,000 to 220,000
+with no rush, which is too near for a verdict. `rush` has no sender apart from the crowd, so part of its collapse may be its own.

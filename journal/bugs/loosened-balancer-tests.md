@@ -22,7 +22,8 @@ A second reading, also by a model, found these still looser. None needed a chang
 
 **`SlowPartitionTest` cannot go back to 3 s alone.** It proves from `logged_at` that a partition took events before it had the epoch. With 3 s, that holds only if a command and a batch take under 2 s together. On two quiet cores
 that proof failed in five of five runs that got so far. So it was a test of speed, and 10 s is the harder fault. Now both lags run at once, with every assertion as it was.
-The node that lags by 10 s meets those assertions alone, so nothing proves that the other's race happened.
+The node that lags by 10 s meets those assertions alone, so a further test proves the race for each node. It sends probes all through a step, and needs one that a log of that node took within its lag before
+the step's time in the trail. Every probe must be counted by its owner. A step that misses the race is followed by another, up to five in all.
 
 **Failed tries** for the wandering machines, which had 6 handovers: relief after 8 s only from 90 or 95%, and otherwise after 40 or 45 s, gave 4 to 6, and some broke other tests. Nearly every handover moved a second log
 from one ordinary machine to the next, which no threshold on one reading can tell. The bound holds for the test's seed, and was not tried with others.

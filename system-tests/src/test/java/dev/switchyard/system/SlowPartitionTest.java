@@ -5,6 +5,11 @@ import static dev.switchyard.system.Handoffs.effectiveFrom;
 import static dev.switchyard.system.Handoffs.eventsByOwner;
 import static dev.switchyard.system.Handoffs.settled;
 import static dev.switchyard.system.Handoffs.smallest;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,15 +23,24 @@ import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.LoadReport;
 import dev.switchyard.load.generate.Shape;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -44,6 +58,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @Tag("long")
 class SlowPartitionTest {
     private static final BigDecimal SCALE = BigDecimal.valueOf(1000);
+    private static final Map<String, Integer> LAG_S = Map.of("node-2", 3, "node-3", 10);
+    private static final int PROBED_TENANTS = 30;
+    /** Past the start of an epoch that is ordered now. */
+    private static final int PROBES_AHEAD_S = 8;
 
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.of(3, Settings.of(List.of(2L, 4L), 900, 300, 1, 200))
@@ -111,8 +129,22 @@ class SlowPartitionTest {
         }
     }
 
+    /**
+     * Each lagging node must be seen to take an event of an epoch that control has and it has not. For 3 s that is a race,
+     * so a step that misses it is checked like any other, and followed by one more.
+     */
     @Test
     @Order(3)
+    void eachLaggingNodeTakesEventsOfAnEpochThatItLacksAndTheirOwnerCountsThem() throws Exception {
+        Set<String> raced = new HashSet<>();
+        for (int percent = 55; percent < 100 && !raced.containsAll(LAG_S.keySet()); percent += 10) {
+            raced.addAll(nodesThatRaceAStepTo(percent));
+        }
+        assertThat(raced).containsAll(LAG_S.keySet());
+    }
+
+    @Test
+    @Order(4)
     void partitionThatWasSilentThroughARampGivesA14MinuteOldEventToItsOriginalOwner() throws Exception {
         settled(CLUSTER, smallest(CLUSTER, effectiveFrom(CLUSTER.done("ramp", "set", "v2", 100))));
         Instant old = Instant.now().minus(Duration.ofMinutes(14));
@@ -120,6 +152,87 @@ class SlowPartitionTest {
         assertThat(client.send(event("sleeper", 1, old)).get().isCounted()).isTrue();
 
         assertThat(settled(CLUSTER, smallest(CLUSTER, old)).totals()).containsExactly(rowOfV1("sleeper"));
+    }
+
+    private static Set<String> nodesThatRaceAStepTo(int percent) throws Exception {
+        String prefix = "race-" + percent + "-";
+        Map<GroupId, String> leaders = leaders();
+        CompletableFuture<JsonNode> step =
+                CompletableFuture.supplyAsync(() -> CLUSTER.done("ramp", "set", "v2", percent, "--by", "buckets"));
+        List<Probe> probes = probeUntil(step.thenRunAsync(() -> {}, delayedExecutor(3, SECONDS)), prefix);
+        Instant from = effectiveFrom(step.get());
+        long orderedS = CLUSTER.done("trail").findParents("epoch").stream()
+                .filter(entry -> entry.get("epoch").equals(step.join().get("epoch")))
+                .mapToLong(entry -> Instant.parse(entry.get("time").asText()).getEpochSecond())
+                .min()
+                .orElseThrow();
+        leaders.entrySet().retainAll(leaders().entrySet());
+
+        probes.stream()
+                .collect(groupingBy(probe -> smallest(CLUSTER, probe.time())))
+                .forEach((window, sent) -> assertCountedByTheirOwners(window, sent, prefix));
+        return LAG_S.keySet().stream()
+                .filter(node -> probes.stream()
+                        .filter(probe -> node.equals(leaders.get(probe.log()))
+                                && !probe.time().isBefore(from))
+                        .anyMatch(probe -> probe.raced(orderedS, LAG_S.get(node))))
+                .collect(toSet());
+    }
+
+    /** Waits for no reply meanwhile, so that a slow one leaves no gap. */
+    private static List<Probe> probeUntil(CompletableFuture<?> end, String prefix) throws InterruptedException {
+        List<CompletableFuture<Probe>> probes = new ArrayList<>();
+        while (!end.isDone()) {
+            Instant time = Instant.now().plusSeconds(PROBES_AHEAD_S);
+            for (int n = 0; n < PROBED_TENANTS; n++) {
+                String tenant = prefix + n;
+                probes.add(client.send(event(tenant, probes.size(), time)).thenApply(result -> {
+                    assertThat(result.isCounted()).isTrue();
+                    return new Probe(tenant, time, result.loggedAt(), Instant.now());
+                }));
+            }
+            Thread.sleep(250);
+        }
+        return probes.stream().map(CompletableFuture::join).toList();
+    }
+
+    private static void assertCountedByTheirOwners(Window window, List<Probe> sent, String prefix) {
+        List<Row> rows = settled(CLUSTER, window).totals();
+        List<Integer> ofV2 = CLUSTER.api().owners(window).owners().get("v2");
+        List<Row> expected = new ArrayList<>();
+        sent.stream().collect(groupingBy(Probe::tenant, counting())).forEach((tenant, count) -> {
+            int bucket = Partitioner.bucket(tenant);
+            BigDecimal sum = BigDecimal.valueOf(7 * count);
+            expected.add(
+                    ofV2.contains(bucket)
+                            ? new Row(tenant, "calls", bucket, "v2", count, sum.multiply(SCALE))
+                            : new Row(tenant, "calls", bucket, "v1", count, sum));
+        });
+        assertThat(rows)
+                .filteredOn(row -> row.tenant().startsWith(prefix))
+                .containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private static Map<GroupId, String> leaders() {
+        Map<GroupId, String> leaders = new HashMap<>();
+        CLUSTER.status().groups().forEach(group -> leaders.put(group.group(), group.leader()));
+        return leaders;
+    }
+
+    /** @param loggedAt null if the reply does not say */
+    private record Probe(
+            String tenant, Instant time, @Nullable Instant loggedAt, Instant answered) {
+        GroupId log() {
+            return GroupId.partition(CLUSTER.settings().partitioner().log(Partitioner.bucket(tenant), 0));
+        }
+
+        /** A log reaches a second only {@code lagS} after control, so control was then past that of its order. */
+        boolean raced(long orderedS, int lagS) {
+            return loggedAt != null
+                    && loggedAt.getEpochSecond() < orderedS
+                    && loggedAt.getEpochSecond() + lagS > orderedS
+                    && !answered.isBefore(loggedAt.plusSeconds(lagS));
+        }
     }
 
     /** The log times at which the partitions accept events now. */
