@@ -10,6 +10,6 @@
 
 **A first try** divided every incomplete window. A tester of the fix, a model, showed that a recompute of the new cluster's first hour then missed the invoice, since its minutes had sealed with the bad build. So only a window that begins with a restored one is divided.
 
-**Still open** where one large window has both restored minutes and such a recompute. Adding the restored minutes to the large window would count their backfills twice, which both sizes hold. `system-tests/known-issues/recompute_of_partly_restored_window.py` is expected to fail.
+That missed [a recompute of such a window](N-recompute-of-partly-restored-window.md), and [restored windows other than the first](N-first-minute-hides-restored-windows.md).
 
-**Test.** `ReadsTest.anIncompleteWindowGivesWayToSmallerOnesUnlessThoseHaveExpired` and `PeriodUsageTest.anIncompleteHourIsReadFromItsMinutesUnlessThoseHaveExpired`.
+**Test.** `PeriodUsageTest.anIncompleteHourIsReadFromItsMinutesUnlessThoseHaveExpired`.

@@ -137,15 +137,15 @@ public final class ExportCommand implements Subcommand {
                 span == null ? ClusterFacts.of(reads.api()).settings().windowsS() : List.of(span.sizeS());
         // The first wait lets the windows' states be read, and the second covers what came meanwhile.
         awaitCorrections(reads, chosen);
-        Reads.Ready ready = reads.awaitDivided(chosen.tiles(sizesS), sizesS, allowUnsealed, wait);
-        SortedSet<Window> incomplete = ready.incomplete();
+        List<Span> tiles = chosen.tiles(sizesS);
+        SortedSet<Window> incomplete = reads.await(tiles, allowUnsealed, wait);
         if (!incomplete.isEmpty()) {
             out.note("WARNING: events may be missing from " + Text.count(incomplete.size(), "incomplete window")
                     + ", the first " + incomplete.first() + " and the last " + incomplete.last() + ".");
         }
         Restating before = awaitCorrections(reads, chosen);
         Export export = span == null
-                ? new PeriodExport(reads, ready.spans(), tenant, chosenFormat())
+                ? new PeriodExport(reads, tiles, tenant, chosenFormat())
                 : new WindowExport(reads, span, tenant, chosenFormat());
         return writer -> {
             Export.Summary summary = export.writeTo(writer);

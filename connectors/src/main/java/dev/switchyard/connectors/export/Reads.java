@@ -8,7 +8,6 @@ import dev.switchyard.client.api.WindowState;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.protocol.WindowRun;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,7 +21,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,37 +35,6 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
     private static final Duration RECHECK = Duration.ofMillis(250);
     /** A window's state is the same for every tenant, so any name will do to ask for it. */
     private static final String ANY_TENANT = "-";
-
-    record Ready(List<Span> spans, SortedSet<Window> incomplete) {}
-
-    /** As {@link #await}. An incomplete window lacks what the backup had sealed in it, so there smaller ones take its place. */
-    Ready awaitDivided(List<Span> spans, List<Long> sizesS, boolean allowUnsealed, Duration wait)
-            throws InterruptedException {
-        SortedSet<Window> incomplete = await(spans, allowUnsealed, wait);
-        long smallestS = sizesS.get(0);
-        Set<Window> divided = incomplete.stream()
-                .filter(window -> window.sizeS() > smallestS && isRestored(new Window(smallestS, window.startS())))
-                .collect(Collectors.toSet());
-        if (divided.isEmpty()) {
-            return new Ready(spans, incomplete);
-        }
-        List<Span> smaller = WindowRun.divide(spans.stream().map(Span::run).toList(), divided, sizesS).stream()
-                .map(Span::of)
-                .toList();
-        return awaitDivided(smaller, sizesS, allowUnsealed, wait);
-    }
-
-    /** Of a window at the start of an incomplete one. False once it has expired. */
-    private boolean isRestored(Window first) {
-        try {
-            return !states(Span.of(WindowRun.of(first))).get(0).status().equals(INCOMPLETE);
-        } catch (ApiException e) {
-            if (e.status() != HttpURLConnection.HTTP_GONE) {
-                throw e;
-            }
-            return false;
-        }
-    }
 
     /**
      * Waits until every window is sealed, or final if that is allowed. Refuses if one is not by then.

@@ -7,9 +7,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
-import dev.switchyard.protocol.Json;
-import dev.switchyard.protocol.Settings;
-import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,14 +15,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The token may read only acme, which has too many adjustments for a read of over two minutes. */
 class ReadsTest {
@@ -63,37 +57,6 @@ class ReadsTest {
         reads.windowsOf("acme", SPAN, window -> starts.add(window.start().getEpochSecond()));
 
         assertThat(starts).containsExactly(0L, 60L, 120L, 180L, 240L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anIncompleteWindowGivesWayToSmallerOnesUnlessThoseHaveExpired(boolean expired) throws InterruptedException {
-        Settings settings = Settings.of(List.of(60L, 120L), 900, 300, 2, 1);
-        node.createContext(
-                "/v1/status", call -> reply(call, 200, Json.MAPPER.writeValueAsString(Map.of("settings", settings))));
-        // The backup had sealed the first minute, but not the two.
-        node.createContext("/v1/tenants/-/usage", call -> {
-            String part =
-                    "{'start':'1970-01-01T00:0%d:00Z','status':'%s','version':1,'sealed':%s,'as_of':'2000-01-01T00:00:00Z'}";
-            boolean minutes = call.getRequestURI().getQuery().matches("window=(1m|60s).*");
-            String windows = minutes
-                    ? part.formatted(0, "final", true)
-                            + (call.getRequestURI().getQuery().contains("00:02:00")
-                                    ? "," + part.formatted(1, "incomplete", false)
-                                    : "")
-                    : part.formatted(0, "incomplete", false);
-            reply(
-                    call,
-                    minutes && expired ? 410 : 200,
-                    ("{'sealed':false,'windows':[" + windows + "]}").replace('\'', '"'));
-        });
-        Span large = new Span(120, Instant.EPOCH, Instant.ofEpochSecond(120));
-
-        Reads.Ready ready = new Reads(reads.api(), null, true)
-                .awaitDivided(List.of(large), settings.windowsS(), false, Duration.ZERO);
-
-        assertThat(ready.spans()).containsExactly(expired ? large : new Span(60, large.from(), large.to()));
-        assertThat(ready.incomplete()).containsExactly(expired ? new Window(120, 0) : new Window(60, 60));
     }
 
     private void usage(HttpExchange exchange) throws IOException {

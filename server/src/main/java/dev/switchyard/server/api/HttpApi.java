@@ -67,12 +67,7 @@ public final class HttpApi implements AutoCloseable {
                 .route());
         routes.add(new UndecodableRoute(node).route());
         routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers, node.reads()).routes());
-        routes.addAll(new UsageRoute(
-                        node.settings(),
-                        node.ledger(),
-                        node.reads(),
-                        () -> node.link().timeline().timeS())
-                .routes());
+        routes.addAll(new UsageRoute(node.settings(), node.ledger(), node.reads(), node.link()::timeline).routes());
         routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers.prompt()).routes());
         routes.addAll(new ControlRoutes(node.control(), renderers.prompt()).routes());
         routes.addAll(new MonitoringRoutes(node, renderers.prompt()).routes());

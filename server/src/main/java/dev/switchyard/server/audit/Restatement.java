@@ -9,9 +9,6 @@ import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.control.Recomputes;
-import dev.switchyard.core.ledger.reply.Origin;
-import dev.switchyard.core.ledger.reply.Selection;
-import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.worker.Build;
@@ -28,7 +25,6 @@ import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.transport.Futures;
 import dev.switchyard.transport.GroupCaller;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -294,10 +290,9 @@ final class Restatement {
     }
 
     private boolean mayCut(Window window, List<Restaters.Span> earlier) {
-        WindowView read =
-                node.ledger.window(window, Selection.NONE, Duration.ZERO).join();
-        if (read.origin() == Origin.INCOMPLETE
-                && PartlyRestored.is(window, node.ledger, settings).join()) {
+        if (new PartlyRestored(node.ledger, settings, node.link::timeline)
+                .isDivided(window)
+                .join()) {
             return true;
         }
         return RestateBounds.isRecomputedBy(

@@ -23,6 +23,11 @@ public interface LedgerClient {
     /** The span's first page. */
     CompletableFuture<AdjustmentSpan.Page> adjustmentsOf(AdjustmentSpan span);
 
+    /** @param inheritedPosition the last adjustment that a restore has brought */
+    record Standing(long epoch, long inheritedPosition) {}
+
+    CompletableFuture<Standing> standing();
+
     /** Whether the adjustments hold all that was backfilled for the tenant before this call. It waits a little for that. */
     CompletableFuture<Boolean> hasBackfillsOf(String tenant);
 

@@ -122,6 +122,11 @@ public final class RemoteLedger implements LedgerClient {
         return adjustments().firstPage(span);
     }
 
+    @Override
+    public CompletableFuture<Standing> standing() {
+        return adjustments().cut().thenApply(cut -> new Standing(cut.epoch(), cut.inheritedPosition()));
+    }
+
     public RemoteAdjustments adjustments() {
         return new RemoteAdjustments(calls);
     }

@@ -10,11 +10,14 @@ import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.http.HttpLimits;
+import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.WindowRead;
 import dev.switchyard.transport.RpcException;
@@ -46,12 +49,14 @@ class PeriodUsageTest {
     private volatile long committedS = FakeNode.LOG_TIME_S;
     private volatile long lostFromS;
     private volatile long lostUntilS;
+    private volatile long incompleteHourSum;
     private volatile boolean minutesHaveExpired;
 
     PeriodUsageTest() throws IOException {
         node.answers.put(
                 "read",
                 call -> CompletableFuture.completedFuture(read((Window) call[0], (int) call[1], (RowSink) call[3])));
+        node.answer("standing", new LedgerClient.Standing(0, 0));
         node.answers.put("window", call -> {
             Window window = (Window) call[0];
             return CompletableFuture.completedFuture(rowless(window).view(Epoch.first("v1")));
@@ -185,6 +190,54 @@ class PeriodUsageTest {
         assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(sum);
     }
 
+    /** The backup has 20 minutes and adjustment 1. The new cluster's hour has a sum of 7, and its minutes a bad build's 60. */
+    @ParameterizedTest
+    @CsvSource({"05:50:00, 1207", "07:00:00, 3000"})
+    void aPartlyRestoredHourThatWasRecomputedIsAddedToTheBackupsMinutes(String recomputed, long sum)
+            throws IOException {
+        lostFromS = time("05:20:00").getEpochSecond();
+        lostUntilS = time("05:30:00").getEpochSecond();
+        incompleteHourSum = 7;
+        long atS = time(recomputed).getEpochSecond();
+        Epoch first = Epoch.first("v1");
+        long foundedS = FakeNode.SETTINGS.sealsAtS(new Window(60, lostFromS - 60));
+        Timeline timeline = new Timeline(List.of(new Timeline.Run(foundedS, committedS)), new Routing(List.of(first)))
+                .withEpoch(
+                        first.owners(),
+                        Map.of(),
+                        null,
+                        LedgerOrder.hold("v1", atS, "v1-b2", null, 0L, null).replacement(atS, Map.of("v1", atS)),
+                        FakeNode.SETTINGS);
+        node.answers.put("timeline", call -> timeline);
+        node.answer("standing", new LedgerClient.Standing(2, 1));
+        node.answers.put("adjustmentsOf", call -> {
+            AdjustmentSpan span = (AdjustmentSpan) call[0];
+            List<AdjustmentBlock> blocks = Stream.of(
+                            backfill(span, "05:10:00", 1, 10_000), backfill(span, "05:40:00", 2, 100_000))
+                    .flatMap(some -> some)
+                    .toList();
+            return CompletableFuture.completedFuture(new AdjustmentSpan.Page(blocks, 2, false));
+        });
+        String hour = USAGE + "from=" + time("05:00:00") + "&to=" + time("06:00:00") + "&incomplete=true";
+
+        JsonNode reply = client.get(hour).json();
+
+        assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(sum);
+        assertThat(reply.at("/adjusted_totals/0/sum").asLong()).isEqualTo(sum + 110_000);
+        node.answer("standing", new LedgerClient.Standing(3, 1));
+        assertThat(client.get(hour).status())
+                .as("it may have missed a recompute")
+                .isEqualTo(503);
+    }
+
+    private static Stream<AdjustmentBlock> backfill(AdjustmentSpan span, String clock, long position, long sum) {
+        Window window = Window.containing(span.first().sizeS(), time(clock).getEpochSecond());
+        return AdjustmentBlock.backfilled(window, "v1", rows(sum)).stream()
+                .filter(block -> span.first().startS() <= window.startS() && window.endS() <= span.untilS())
+                .map(block -> new AdjustmentBlock(
+                        position, block.size(), 0, window, block.bucket(), false, "v1", block.rows(), block.members()));
+    }
+
     @Test
     void anIncompleteHourOfWhichNothingWasRestoredIsReadWhole() throws IOException {
         lostFromS = time("05:00:00").getEpochSecond();
@@ -203,8 +256,10 @@ class PeriodUsageTest {
         for (int index = 0; index < count; index++) {
             Window window = new Window(first.sizeS(), first.startS() + index * first.sizeS());
             WindowRows found = rowless(window);
-            if (found.header() != null && found.origin() == Origin.OWN && !found.expired()) {
+            if (found.header() != null && found.origin() != Origin.INCOMPLETE && !found.expired()) {
                 sink.add(index, rows(window.sizeS()));
+            } else if (incompleteHourSum > 0 && window.sizeS() == 3600) {
+                sink.add(index, rows(incompleteHourSum));
             }
             reads.add(new WindowRead(found, Epoch.first("v1")));
         }
@@ -214,7 +269,12 @@ class PeriodUsageTest {
     private WindowRows rowless(Window window) {
         boolean lost = window.endS() > lostFromS && window.startS() < lostUntilS;
         boolean expired = minutesHaveExpired && window.sizeS() == 60;
-        return new WindowRows(window, header(window), expired, lost ? Origin.INCOMPLETE : Origin.OWN, List.of());
+        return new WindowRows(
+                window,
+                header(window),
+                expired,
+                lost ? Origin.INCOMPLETE : window.endS() <= lostFromS ? Origin.RESTORED : Origin.OWN,
+                List.of());
     }
 
     private @Nullable WindowHeader header(Window window) {

@@ -2,6 +2,7 @@ package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -10,9 +11,12 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
+import dev.switchyard.server.ledger.PartlyRestored;
 import dev.switchyard.server.ledger.RemoteLedger;
+import dev.switchyard.server.ledger.Tiling;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The call behind {@code switchyard export --period}: part of some sealed windows, added up with their adjustments, in stored
@@ -26,10 +30,12 @@ public final class AdjustedRowsRoute {
 
     private final RemoteLedger ledger;
     private final Settings settings;
+    private final PartlyRestored partlyRestored;
 
-    public AdjustedRowsRoute(RemoteLedger ledger, Settings settings) {
+    public AdjustedRowsRoute(RemoteLedger ledger, Settings settings, Supplier<Timeline> timeline) {
         this.ledger = ledger;
         this.settings = settings;
+        partlyRestored = new PartlyRestored(ledger, settings, timeline);
     }
 
     public Route route(RowReads reads) {
@@ -50,12 +56,16 @@ public final class AdjustedRowsRoute {
                 window.startS() + window.sizeS() * request.number("windows", 1, MAX_WINDOWS, 1));
         long mostBytes = request.number("most_bytes", 0, Long.MAX_VALUE, Long.MAX_VALUE);
         boolean incomplete = request.flag("incomplete");
-        return SpanAdjustments.survey(
+        CompletableFuture<Tiling> tiled = incomplete
+                ? partlyRestored.tile(List.of(all))
+                : CompletableFuture.completedFuture(Tiling.of(List.of(all)));
+        return tiled.thenCompose(tiling -> SpanAdjustments.survey(
                         ledger::adjustmentsOf,
-                        List.of(all),
+                        tiling,
                         rows,
                         () -> new Problem(413, "too many restated rows: ask for fewer buckets or windows"))
                 .thenCompose(found -> reads.answer(
-                        request, () -> new AdjustedSumQuery(all, rows, mostBytes, incomplete, found, found.newRows())));
+                        request,
+                        () -> new AdjustedSumQuery(tiling, rows, mostBytes, incomplete, found, found.newRows()))));
     }
 }

@@ -9,6 +9,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.server.ledger.WindowRead;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ import java.util.concurrent.Executor;
  * @param mostBytes what its reader has room for
  */
 record AdjustedSumQuery(
-        WindowRun span,
+        Tiling tiling,
         Selection rows,
         long mostBytes,
         boolean incompleteWanted,
@@ -33,13 +34,17 @@ record AdjustedSumQuery(
     @Override
     public List<WindowRun> runs() {
         List<WindowRun> runs = new ArrayList<>();
-        long fromS = span.fromS();
-        for (Window window : adjustments.replacedWindows()) {
-            runs.add(new WindowRun(span.sizeS(), fromS, window.startS()));
-            runs.add(WindowRun.of(window));
-            fromS = window.endS();
+        for (WindowRun span : tiling.runs()) {
+            long fromS = span.fromS();
+            for (Window window : adjustments.replacedWindows()) {
+                if (window.sizeS() == span.sizeS() && span.fromS() <= window.startS() && window.endS() <= span.toS()) {
+                    runs.add(new WindowRun(span.sizeS(), fromS, window.startS()));
+                    runs.add(WindowRun.of(window));
+                    fromS = window.endS();
+                }
+            }
+            runs.add(new WindowRun(span.sizeS(), fromS, span.toS()));
         }
-        runs.add(new WindowRun(span.sizeS(), fromS, span.toS()));
         return runs.stream().filter(run -> run.count() > 0).toList();
     }
 
@@ -55,7 +60,7 @@ record AdjustedSumQuery(
 
     @Override
     public void sort(int window, Bytes block, RowSorter sorter) {
-        sorter.add(0, adjusted.pass(span.window(window), block));
+        sorter.add(0, adjusted.pass(tiling.window(window), block));
     }
 
     @Override

@@ -3,32 +3,29 @@ package dev.switchyard.server.api.reads;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
-import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.spill.PageCursor;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
+import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.server.ledger.WindowRead;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One tenant's totals over a period, from windows of several sizes.
  *
- * @param runs they fill the period from its start, and end early only if the total so far is asked for
+ * @param tiling it fills the period from its start, and ends early only if the total so far is asked for
  * @param undividedS an incomplete window of a larger size than this is {@link Divisible}
  */
-record PeriodQuery(Asked asked, List<WindowRun> runs, long undividedS, UsageTotals totals) implements RowReads.Query {
+record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals totals) implements RowReads.Query {
     record Asked(String tenant, long fromS, long toS, boolean soFar, boolean incompleteWanted) {}
 
     /** The total so far must end before this window does. */
@@ -43,15 +40,12 @@ record PeriodQuery(Asked asked, List<WindowRun> runs, long undividedS, UsageTota
         }
     }
 
-    /** These incomplete windows may lack what a backup had sealed of the smaller ones in them. */
+    /** An incomplete window may lack what a backup had sealed of the smaller ones in it. */
     static final class Divisible extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        final transient Set<Window> windows;
-
-        Divisible(Set<Window> windows) {
+        Divisible() {
             super(null, null, false, false);
-            this.windows = windows;
         }
     }
 
@@ -64,24 +58,18 @@ record PeriodQuery(Asked asked, List<WindowRun> runs, long undividedS, UsageTota
             @Nullable Instant asOf) {}
 
     @Override
+    public List<WindowRun> runs() {
+        return tiling.runs();
+    }
+
+    @Override
     public Selection rows() {
         return Selection.of(asked.tenant);
     }
 
     @Override
     public void sort(int window, Bytes block, RowSorter sorter) {
-        totals.add(windowAt(window), block, sorter);
-    }
-
-    private Window windowAt(long index) {
-        long left = index;
-        for (WindowRun run : runs) {
-            if (left < run.count()) {
-                return run.window(left);
-            }
-            left -= run.count();
-        }
-        throw new IndexOutOfBoundsException(index);
+        totals.add(tiling.window(window), block, sorter);
     }
 
     @Override
@@ -103,15 +91,13 @@ record PeriodQuery(Asked asked, List<WindowRun> runs, long undividedS, UsageTota
         if (pending.isPresent() && asked.soFar) {
             throw new StillPending(pending.orElseThrow().rows().window().endS());
         }
-        Set<Window> divisible = windows.stream()
+        if (windows.stream()
                 .map(WindowRead::rows)
-                .filter(rows ->
-                        rows.origin() == Origin.INCOMPLETE && rows.window().sizeS() > undividedS)
-                .map(WindowRows::window)
-                .collect(Collectors.toSet());
-        if (!divisible.isEmpty()) {
-            throw new Divisible(divisible);
+                .anyMatch(rows ->
+                        rows.origin() == Origin.INCOMPLETE && rows.window().sizeS() > undividedS)) {
+            throw new Divisible();
         }
+        List<WindowRun> runs = runs();
         JsonParts json = new JsonParts();
         Instant from = Instant.ofEpochSecond(asked.fromS);
         Instant to = Instant.ofEpochSecond(asked.toS);

@@ -10,6 +10,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.Tiling;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +33,7 @@ final class SpanAdjustments {
     private static final int MOST_REPLACED_BYTES = 24 << 20;
 
     private final Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger;
-    private final List<WindowRun> runs;
+    private final Tiling tiling;
     private final Selection rows;
     private final Supplier<Problem> tooManyReplaced;
 
@@ -47,11 +48,11 @@ final class SpanAdjustments {
 
     private SpanAdjustments(
             Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger,
-            List<WindowRun> runs,
+            Tiling tiling,
             Selection rows,
             Supplier<Problem> tooManyReplaced) {
         this.ledger = ledger;
-        this.runs = runs;
+        this.tiling = tiling;
         this.rows = rows;
         this.tooManyReplaced = tooManyReplaced;
     }
@@ -59,10 +60,10 @@ final class SpanAdjustments {
     /** @param ledger gives a span's first page */
     static CompletableFuture<SpanAdjustments> survey(
             Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger,
-            List<WindowRun> runs,
+            Tiling tiling,
             Selection rows,
             Supplier<Problem> tooManyReplaced) {
-        SpanAdjustments found = new SpanAdjustments(ledger, runs, rows, tooManyReplaced);
+        SpanAdjustments found = new SpanAdjustments(ledger, tiling, rows, tooManyReplaced);
         return found.fetch(found::note, Runnable::run).thenApply(done -> found);
     }
 
@@ -121,7 +122,7 @@ final class SpanAdjustments {
 
     private CompletableFuture<Void> fetch(Consumer<AdjustmentBlock> visitor, Executor threads) {
         CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-        for (WindowRun run : runs) {
+        for (WindowRun run : tiling.adjusted()) {
             done = done.thenCompose(before -> fetch(AdjustmentSpan.of(run, rows, throughPosition), visitor, threads));
         }
         return done;
@@ -134,7 +135,7 @@ final class SpanAdjustments {
                             throughPosition = page.throughPosition();
                             stale |= page.stale();
                             unfinished.addAll(page.unfinished());
-                            page.blocks().forEach(visitor);
+                            page.blocks().stream().filter(tiling::counts).forEach(visitor);
                             AdjustmentSpan rest = span.after(page);
                             return rest == null
                                     ? CompletableFuture.completedFuture(null)

@@ -1,6 +1,7 @@
 package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.CalendarPeriod;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
@@ -13,6 +14,7 @@ import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.PartlyRestored;
+import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.transport.Futures;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -21,11 +23,10 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant's totals over a span of time: with each window of one size, or from the largest windows that fit. */
@@ -37,12 +38,14 @@ public final class UsageRoute {
     private final LedgerClient ledger;
     private final RowReads reads;
     private final LongSupplier logTimeS;
+    private final PartlyRestored partlyRestored;
 
-    public UsageRoute(Settings settings, LedgerClient ledger, RowReads reads, LongSupplier logTimeS) {
+    public UsageRoute(Settings settings, LedgerClient ledger, RowReads reads, Supplier<Timeline> timeline) {
         this.settings = settings;
         this.ledger = ledger;
         this.reads = reads;
-        this.logTimeS = logTimeS;
+        logTimeS = () -> timeline.get().timeS();
+        partlyRestored = new PartlyRestored(ledger, settings, timeline);
     }
 
     /** The second is for browsers, which cannot put the names "." and ".." in a path. */
@@ -70,7 +73,7 @@ public final class UsageRoute {
         if (listed) {
             return answer(
                     request,
-                    List.of(span),
+                    Tiling.of(List.of(span)),
                     (int) span.count(),
                     totals -> new UsageQuery(span, Selection.of(tenant), incomplete, totals));
         }
@@ -102,45 +105,26 @@ public final class UsageRoute {
     /** Each try that meets a pending window is followed by one with smaller windows in its place, or none. */
     private CompletableFuture<Response> period(Request request, PeriodQuery.Asked asked, long throughS) {
         List<WindowRun> runs = WindowRun.tiles(asked.fromS(), throughS, settings.windowsS());
-        return tiled(request, asked, runs, settings.smallestS())
+        return tiled(request, asked, Tiling.of(runs), settings.smallestS())
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof PeriodQuery.StillPending pending
                         ? period(request, asked, pending.endS - settings.smallestS())
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** An incomplete window lacks what the backup had sealed in it, so there smaller ones take its place. */
     private CompletableFuture<Response> tiled(
-            Request request, PeriodQuery.Asked asked, List<WindowRun> runs, long undividedS) {
-        return answer(request, runs, 0, totals -> new PeriodQuery(asked, runs, undividedS, totals))
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof PeriodQuery.Divisible divisible
-                        ? partlyRestored(divisible.windows)
-                                .thenCompose(divided -> divided.isEmpty()
-                                        ? tiled(request, asked, runs, Long.MAX_VALUE)
-                                        : tiled(
-                                                request,
-                                                asked,
-                                                WindowRun.divide(runs, divided, settings.windowsS()),
-                                                undividedS))
+            Request request, PeriodQuery.Asked asked, Tiling tiling, long undividedS) {
+        return answer(request, tiling, 0, totals -> new PeriodQuery(asked, tiling, undividedS, totals))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof PeriodQuery.Divisible
+                        ? partlyRestored
+                                .tile(tiling.runs())
+                                .thenCompose(divided -> tiled(request, asked, divided, Long.MAX_VALUE))
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    private CompletableFuture<Set<Window>> partlyRestored(Set<Window> incomplete) {
-        Set<Window> found = ConcurrentHashMap.newKeySet();
-        CompletableFuture<Void> asked = CompletableFuture.completedFuture(null);
-        for (Window window : incomplete) {
-            asked = asked.thenCompose(before -> PartlyRestored.is(window, ledger, settings))
-                    .thenAccept(is -> {
-                        if (is) {
-                            found.add(window);
-                        }
-                    });
-        }
-        return asked.thenApply(all -> found);
     }
 
     /** @param group the sorter's group for the totals */
     private CompletableFuture<Response> answer(
-            Request request, List<WindowRun> runs, int group, Function<UsageTotals, RowReads.Query> query) {
+            Request request, Tiling tiling, int group, Function<UsageTotals, RowReads.Query> query) {
+        List<WindowRun> runs = tiling.runs();
         long count = runs.stream().mapToLong(WindowRun::count).sum();
         if (count > MAX_WINDOWS) {
             throw Problem.badRequest("that is " + count + " windows, and one call reads at most " + MAX_WINDOWS);
@@ -148,7 +132,7 @@ public final class UsageRoute {
         String tenant = Objects.requireNonNull(request.visibleTenant());
         Function<Boolean, CompletableFuture<Response>> read =
                 awaits -> (awaits ? awaitBackfills(tenant) : CompletableFuture.completedFuture(true))
-                        .thenCompose(recorded -> adjustments(tenant, runs))
+                        .thenCompose(recorded -> adjustments(tenant, tiling))
                         .thenCompose(found -> reads.answer(
                                 request, () -> query.apply(new UsageTotals(group, found, found.newRows(), awaits))));
         // This node's log time only saves a second read: it may be behind the ledger's.
@@ -172,10 +156,10 @@ public final class UsageRoute {
         });
     }
 
-    private CompletableFuture<SpanAdjustments> adjustments(String tenant, List<WindowRun> runs) {
+    private CompletableFuture<SpanAdjustments> adjustments(String tenant, Tiling tiling) {
         return SpanAdjustments.survey(
                 ledger::adjustmentsOf,
-                runs,
+                tiling,
                 Selection.of(tenant),
                 () -> Problem.badRequest(
                         "this span has more restated rows than one call reads; ask for a shorter one"));

@@ -18,6 +18,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.Tiling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -89,11 +90,12 @@ class AdjustedSumQueryTest {
     private static AdjustedSumQuery query(Function<AdjustmentSpan, AdjustmentSpan.Page> ledger) {
         SpanAdjustments found = SpanAdjustments.survey(
                         ledger.andThen(CompletableFuture::completedFuture),
-                        List.of(SPAN),
+                        Tiling.of(List.of(SPAN)),
                         Selection.ALL,
                         () -> Problem.badRequest("too many"))
                 .join();
-        return new AdjustedSumQuery(SPAN, Selection.ALL, Long.MAX_VALUE, false, found, found.newRows());
+        return new AdjustedSumQuery(
+                Tiling.of(List.of(SPAN)), Selection.ALL, Long.MAX_VALUE, false, found, found.newRows());
     }
 
     private static Bytes users(int page) {
