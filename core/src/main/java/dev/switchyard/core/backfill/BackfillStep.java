@@ -134,7 +134,7 @@ public final class BackfillStep {
                 .filter(epoch -> epoch.owners().size() == 1)
                 .reduce((older, newer) -> newer)
                 .orElseThrow();
-        GuardTerms guard = whole.guard();
+        GuardTerms guard = whole.number() == all.newestNumber() ? whole.guard() : null;
         return guard != null && deployed.contains(guard.base()) ? guard.base() : whole.owner(0);
     }
 
