@@ -6,10 +6,12 @@
 
 **Cause.** The splitter ends an event where its braces balance, and that half was a valid event.
 
-**Fix.** If a member or another `}` follows an object, the object is refused. That holds on the same line, and on later ones if a comma follows outside an array, or if an indented object's end is not aligned with its start. A member that the object has already begins the next event, and spoils nothing. Refusing on any trailing text was rejected, since `[event, 5]` must keep its event. A first try waited only if more input was ready, and the test that feeds single bytes showed that the result then depended on timing.
+**Fix.** If a member or another `}` follows an object, the object is refused. That holds on the same line, and on later ones if a comma follows, or if an indented object's end is not aligned with its start. A member that the object has already begins the next event, and spoils nothing. Refusing on any trailing text was rejected, since `[event, 5]` must keep its event. A first try waited only if more input was ready, and the test that feeds single bytes showed that the result then depended on timing.
 
 A second try doubted every end of an object that spans lines. A tester of the fix, a model, showed that a wrapped event then waited on a quiet pipe until it was too late, and that an event which had lost its `{` cost the one before it.
 
-**Cost.** In a live pipe an event is sent at the end of its line, and no longer at its last brace.
+A third try looked for the next member's name anywhere in the event's text, and ended the doubt with the line inside an array. A tester of clients, a model, had the half billed again for a meter named `data`, and for an array of wrapped events. Now the names of both sides' own members are compared, as the JSON parser reads them. In an array on a pipe, an event that has its data is still sent at the end of its line, so a brace just before a wrapped extension can go unnoticed there until the next line is refused.
 
-**Test.** `EventFileTest.whatStandsBeforeAStrayBraceIsNoEvent`.
+**Cost.** In a live pipe an event is sent at the end of its line, and no longer at its last brace. In an array, one without data waits for the next line.
+
+**Test.** `EventFileTest.whatStandsBeforeAStrayBraceIsNoEvent`, `onlyAPipeGivesUpAnArraysEventBeforeItsNextLine` and `anotherLineOrElementNeverSpoilsAnEvent`.

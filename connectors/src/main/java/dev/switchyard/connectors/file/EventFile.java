@@ -22,7 +22,7 @@ final class EventFile implements Closeable {
     private static final byte[] UTF_16LE_MARK = {(byte) 0xff, (byte) 0xfe};
     private static final byte[] UTF_16BE_MARK = {(byte) 0xfe, (byte) 0xff};
 
-    private final EventSplitter splitter = new EventSplitter();
+    private final EventSplitter splitter;
     private final byte[] buffer = new byte[CHUNK_BYTES];
     private final InputStream text;
     private boolean begun;
@@ -31,6 +31,7 @@ final class EventFile implements Closeable {
 
     /** @param file what the source reads, if that can be read twice */
     EventFile(InputStream source, @Nullable Path file) throws IOException {
+        splitter = new EventSplitter(file == null);
         InputStream raw = new BufferedInputStream(source);
         text = startsWith(raw, GZIP_MARK) ? new BufferedInputStream(CheckedGzip.open(raw, file)) : raw;
     }

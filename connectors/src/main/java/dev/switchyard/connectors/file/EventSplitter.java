@@ -1,14 +1,14 @@
 package dev.switchyard.connectors.file;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonParser;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventSplitter {
     static final int MAX_EVENT_BYTES = 1 << 20;
+    private static final int LOOKAHEAD_BYTES = 4096;
     private static final long NONE = -1;
 
     /** Either an event's text, which may not be valid, or a problem. */
@@ -30,6 +31,8 @@ final class EventSplitter {
         IN_STRAY
     }
 
+    private final boolean mayPause;
+    private boolean ended;
     private List<Piece> pieces = new ArrayList<>();
     /** What earlier chunks left unfinished, and then the newest. */
     private byte[] chunk = {};
@@ -66,19 +69,29 @@ final class EventSplitter {
 
     /** The last line on which more members would show that a stray brace has ended the last piece early, or NONE. */
     private long doubtThroughLine = NONE;
+    /** If only an array's comma, which most events have after them, has prolonged the doubt: that comma's line. */
+    private long commaLine = NONE;
 
     private record Restart(long offsetInPiece, long line, long column, long indent) {}
+
+    /** @param mayPause whether the next line can be so long in coming that an event should not wait for it */
+    EventSplitter(boolean mayPause) {
+        this.mayPause = mayPause;
+    }
 
     /** Returns the pieces that end in these bytes, which it copies, but for one whose end is still in doubt. */
     List<Piece> feed(Bytes bytes) {
         int dropped = firstNeeded();
         byte[] joined = Arrays.copyOfRange(chunk, dropped, chunk.length + bytes.length());
-        at = chunk.length - dropped;
-        System.arraycopy(bytes.array(), bytes.offset(), joined, at, bytes.length());
+        System.arraycopy(bytes.array(), bytes.offset(), joined, chunk.length - dropped, bytes.length());
+        at -= dropped;
         chunk = joined;
         pieceStart -= dropped;
         lineStart -= dropped;
         scan();
+        if (mayPause && isLikelyWhole()) {
+            doubtThroughLine = NONE;
+        }
         List<Piece> taken = takePieces();
         if (isEndInDoubt()) {
             pieces.add(taken.remove(taken.size() - 1));
@@ -87,6 +100,7 @@ final class EventSplitter {
     }
 
     List<Piece> finish() {
+        scanToEnd();
         while (place != Place.BETWEEN) {
             endBroken();
             scan();
@@ -99,6 +113,7 @@ final class EventSplitter {
 
     /** In place of {@link #finish}, if the rest cannot be read. */
     List<Piece> cutOff(String problem) {
+        scanToEnd();
         pieces.add(new Piece(line, Bytes.EMPTY, problem));
         return takePieces();
     }
@@ -107,12 +122,17 @@ final class EventSplitter {
         return place == Place.BETWEEN || at - pieceStart > MAX_EVENT_BYTES ? at : (int) pieceStart;
     }
 
+    private void scanToEnd() {
+        ended = true;
+        scan();
+    }
+
     private void scan() {
         while (true) {
             skipText();
             if (restart != null && at - pieceStart > MAX_EVENT_BYTES) {
                 endBroken();
-            } else if (at < chunk.length) {
+            } else if (at < chunk.length && !needsRestOfLine()) {
                 step();
             } else {
                 return;
@@ -178,8 +198,9 @@ final class EventSplitter {
     private void between(byte b) {
         if (b == '}') {
             refuseIfEndedEarly();
-        } else if (b == ',' && openArrays == 0 && isEndInDoubt()) {
-            doubtThroughLine = Long.MAX_VALUE; // No whole event has a comma after it here.
+        } else if (b == ',' && isEndInDoubt() && doubtThroughLine < Long.MAX_VALUE) {
+            doubtThroughLine = Long.MAX_VALUE;
+            commaLine = openArrays > 0 ? line : NONE;
         } else if (b != ',' && b != '"') {
             doubtThroughLine = NONE;
         }
@@ -252,18 +273,50 @@ final class EventSplitter {
         }
     }
 
-    /** Then the stray is the next event, which has lost its start. */
-    private boolean repeatsAMember() {
+    private boolean isLikelyWhole() {
+        return isEndInDoubt()
+                && place == Place.BETWEEN
+                && commaLine != NONE
+                && line > commaLine
+                && lastNames().stream()
+                        .anyMatch(name -> name.equalsIgnoreCase("data") || name.equalsIgnoreCase("data_base64"));
+    }
+
+    private Set<String> lastNames() {
+        return MemberNames.of(pieces.get(pieces.size() - 1).text);
+    }
+
+    private boolean needsRestOfLine() {
+        return place == Place.IN_STRAY
+                && !quoted
+                && chunk[at] == ':'
+                && isEndInDoubt()
+                && !ended
+                && lineEnd() == chunk.length;
+    }
+
+    /** Looks only so far ahead, since one line may hold all events. */
+    private int lineEnd() {
+        int end = at;
+        while (end < chunk.length && end - at < LOOKAHEAD_BYTES && chunk[end] != '\n') {
+            end++;
+        }
+        return end;
+    }
+
+    /** If the stray has a member that the last piece has too, it is the next event, which has lost its start. */
+    private boolean continuesLastPiece() {
         int from = (int) Math.max(0, pieceStart);
-        String name = new String(chunk, from, at - from, UTF_8).strip();
-        return new String(pieces.get(pieces.size() - 1).text.copy(), UTF_8).contains(name);
+        Set<String> names = MemberNames.ofRest(new Bytes(chunk, from, lineEnd() - from));
+        return !names.isEmpty() && Collections.disjoint(names, lastNames());
     }
 
     private void inStray(byte b) {
-        if (b == ':' && isEndInDoubt() && repeatsAMember()) {
+        if (b == ':' && isEndInDoubt()) {
+            if (continuesLastPiece()) {
+                refuseIfEndedEarly();
+            }
             doubtThroughLine = NONE;
-        } else if (b == ':') {
-            refuseIfEndedEarly();
         }
         if ((openArrays > 0 && (b == ',' || b == ']')) || (afterEnds && b == '{')) {
             endPiece(at);
@@ -289,6 +342,7 @@ final class EventSplitter {
         place = Place.BETWEEN;
         restart = null;
         doubtThroughLine = NONE;
+        commaLine = NONE;
         quoted = false;
         escaped = false;
     }

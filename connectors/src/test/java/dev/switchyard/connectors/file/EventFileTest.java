@@ -94,6 +94,8 @@ class EventFileTest {
     @ValueSource(
             strings = {
                 "{'id':'1'},'data':{'value':500}}",
+                "{'id':'1','type':'data','tags':{'data':1}},'data':{'value':500}}",
+                "{'id':'1'},\n  'data':{'value':500}}",
                 "{'id':'1','data':{'unit':'s'},'value':500}}",
                 "{\n  'id':'1'},\n  'data':{'value':500}\n}",
                 "{\n  'data':{\n    'unit':'s'},\n    'value':500\n  }\n}"
@@ -111,7 +113,7 @@ class EventFileTest {
     void anEventThatIsWrappedOverLinesIsJudgedLikeOneOnALine() throws IOException {
         String wrapped = "{\"id\":\"1\",\n \"data\":{\"value\":5}}";
 
-        assertThat(new EventSplitter().feed(Bytes.utf8(wrapped + "\n")))
+        assertThat(new EventSplitter(true).feed(Bytes.utf8(wrapped + "\n")))
                 .as("on a quiet pipe")
                 .hasSize(1);
         assertThat(split(wrapped.replace(",", "},"))).startsWith("1 the event has a } too many");
@@ -121,7 +123,23 @@ class EventFileTest {
     }
 
     @Test
+    void onlyAPipeGivesUpAnArraysEventBeforeItsNextLine(@TempDir Path dir) throws IOException {
+        String first = "[{\"id\":\"1\",\"data\":{}},\n";
+        Path file = Files.writeString(dir.resolve("events"), first + " \"region\":\"eu\"}]");
+
+        assertThat(new EventSplitter(true).feed(Bytes.utf8(first))).hasSize(1);
+        try (EventFile events = new EventFile(trickle(Files.readAllBytes(file)), file)) {
+            assertThat(read(events)).startsWith("1 the event has a } too many");
+        }
+    }
+
+    @Test
     void anotherLineOrElementNeverSpoilsAnEvent() throws IOException {
+        for (String array : List.of("", "[")) {
+            for (String beheaded : List.of("\"trace\":\"1\",\"id\":\"2\"}", "\":\"2\",\"time\":\"now\"}")) {
+                assertThat(split(array + EVENT + ",\n" + beheaded)).startsWith("1 " + EVENT);
+            }
+        }
         assertThat(split(EVENT + "\n\"id\":\"2\"}")).startsWith("1 " + EVENT);
         assertThat(split("[" + EVENT + ",\"text\"]")).startsWith("1 " + EVENT);
         assertThat(split("{\n\"id\":1\n},\n\"id\":2\n}")).startsWith("1 {\n\"id\":1\n}");
