@@ -213,7 +213,8 @@ public final class Node implements AutoCloseable {
                 statuses,
                 new LateListRecord(bootFolder, host::isDiskProven),
                 metrics.counting(partitions),
-                metrics.counting(partitions::backfill)));
+                metrics.counting(partitions::backfill),
+                metrics.counting(partitions::backfillRefused)));
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         refusals.complete(ingest.refusals());
@@ -251,7 +252,7 @@ public final class Node implements AutoCloseable {
         routes.add(BacklogRoute.of(ledger, caller, readers.prompt()));
         routes.addAll(keep(new RestateRoute(settings, control, ledger, caller, readers.bulk()))
                 .routes());
-        routes.add(new LateBilling(ingest.refusals(), ingest.gateway()).route());
+        routes.add(new LateBilling(ingest.refusals(), ingest::backfillRefused).route());
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
         routes.add(new AdjustedRowsRoute(ledger, settings, control::timeline).route(reads));

@@ -82,7 +82,13 @@ final class Admission {
      */
     @Nullable
     Verdicts judge(
-            Bytes events, long logTimeS, long realTimeMs, Verdict ifLate, @Nullable Search finished, Draft draft) {
+            Bytes events,
+            long logTimeS,
+            long realTimeMs,
+            Intake intake,
+            Verdict ifLate,
+            @Nullable Search finished,
+            Draft draft) {
         fingerprints.clear();
         run.scan(events, fingerprints);
         if (run.count() > valid.length) {
@@ -91,7 +97,9 @@ final class Admission {
             inTime = new boolean[valid.length];
             remembered = new boolean[valid.length];
         }
-        search = identities.find(fingerprints, run.timesNanos(), remembered, finished);
+        search = intake == Intake.REFUSED_BEFORE
+                ? identities.findAtAnyTime(fingerprints, run.timesNanos(), remembered, finished)
+                : identities.find(fingerprints, run.timesNanos(), remembered, finished);
         if (search != null) {
             return null;
         }

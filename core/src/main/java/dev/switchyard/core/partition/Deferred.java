@@ -8,4 +8,4 @@ import java.util.function.Consumer;
  * A run that cannot be judged until the disk has been searched for its identities. It has added nothing, so its host
  * either runs the search and has the leader {@link PartitionLeader#resume} it, or replies that it was not looked at.
  */
-public record Deferred(IdentityLookup.Search search, Bytes run, boolean backfills, Consumer<Verdicts> reply) {}
+public record Deferred(IdentityLookup.Search search, Bytes run, Intake intake, Consumer<Verdicts> reply) {}

@@ -18,6 +18,12 @@ public interface IdentityLookup {
     @Nullable
     Search find(Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished);
 
+    /** As {@link #find}, whatever time each was accepted with and whatever that costs. A store that goes by times overrides it. */
+    default @Nullable Search findAtAnyTime(
+            Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+        return find(identities, timesNanos, found, finished);
+    }
+
     /**
      * Directly follows a {@link #find} that has answered. It takes the identities in order, and marks those that are claimed as found too. One that is
      * not found, and is {@code wanted}, is claimed: the leader has accepted it, and will {@link IdentityStore#add} it once

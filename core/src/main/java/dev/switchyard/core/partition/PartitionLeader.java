@@ -81,22 +81,22 @@ public final class PartitionLeader {
      * @return null, unless the run must wait for the disk
      */
     public @Nullable Deferred submit(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
-        return judge(run, false, null, realTimeMs, nowMs, reply);
+        return judge(run, Intake.LIVE, null, realTimeMs, nowMs, reply);
     }
 
-    /** As {@link #submit}, but it backfills what is too late. While adjustments lag far, only those events wait. */
-    public @Nullable Deferred backfill(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
-        return judge(run, true, null, realTimeMs, nowMs, reply);
+    /** While adjustments lag far, only the events that would be backfilled wait. */
+    public @Nullable Deferred submit(Bytes run, Intake intake, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
+        return judge(run, intake, null, realTimeMs, nowMs, reply);
     }
 
     /** As {@link #submit}, for a run whose search has ended. */
     public @Nullable Deferred resume(Deferred waited, long realTimeMs, long nowMs) {
-        return judge(waited.run(), waited.backfills(), waited.search(), realTimeMs, nowMs, waited.reply());
+        return judge(waited.run(), waited.intake(), waited.search(), realTimeMs, nowMs, waited.reply());
     }
 
     private @Nullable Deferred judge(
             Bytes run,
-            boolean backfills,
+            Intake intake,
             IdentityLookup.@Nullable Search finished,
             long realTimeMs,
             long nowMs,
@@ -113,9 +113,9 @@ public final class PartitionLeader {
             }
             buffers.note(run.array().length);
             try {
-                Verdicts verdicts = admission.judge(run, timeS, realTimeMs, ifLate(backfills), finished, draft);
+                Verdicts verdicts = admission.judge(run, timeS, realTimeMs, intake, ifLate(intake), finished, draft);
                 if (verdicts == null) {
-                    return new Deferred(admission.search(), run, backfills, reply);
+                    return new Deferred(admission.search(), run, intake, reply);
                 }
                 // That the log has split is, like a verdict, true only once the batches before it are valid.
                 draft.await(verdicts, nowMs, reply);
@@ -130,8 +130,8 @@ public final class PartitionLeader {
         return null;
     }
 
-    private Verdict ifLate(boolean backfills) {
-        if (!backfills) {
+    private Verdict ifLate(Intake intake) {
+        if (intake == Intake.LIVE) {
             return Verdict.TOO_LATE;
         }
         return unrecorded.size() < MAX_UNRECORDED_BACKFILLS ? Verdict.ADJUSTED : Verdict.UNKNOWN;

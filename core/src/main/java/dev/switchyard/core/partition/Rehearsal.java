@@ -94,7 +94,8 @@ public final class Rehearsal {
         boolean resend = ++runs % RUNS_PER_RESEND == 0;
         Admission judging = resend ? admissionUnder(key) : admission;
         Draft draft = new Draft(0, new Fingerprints());
-        Verdicts verdicts = judging.judge(sample.bytes(), timeS, timeS * 1000, Verdict.TOO_LATE, null, draft);
+        Verdicts verdicts =
+                judging.judge(sample.bytes(), timeS, timeS * 1000, Intake.LIVE, Verdict.TOO_LATE, null, draft);
         judging.takeBatch(0, 0, 0, 0, null);
 
         admission = resend ? admissionUnder(OTHER_KEY) : admission;

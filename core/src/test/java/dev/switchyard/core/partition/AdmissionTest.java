@@ -41,6 +41,7 @@ class AdmissionTest {
     static final class Remembered implements IdentityStore {
         final Set<String> all = new HashSet<>();
         private final Set<String> claims = new HashSet<>();
+        int searchesAtAnyTime;
 
         @Override
         public boolean covers(long index) {
@@ -55,6 +56,13 @@ class AdmissionTest {
         @Override
         public @Nullable Search find(
                 Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+            return null;
+        }
+
+        @Override
+        public @Nullable Search findAtAnyTime(
+                Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+            searchesAtAnyTime++;
             return null;
         }
 
@@ -273,7 +281,7 @@ class AdmissionTest {
 
         for (long nowMs = 1; state.timeS() < later.timeS(); nowMs++) {
             leader.poll(later, Cadence.of(0), nowMs);
-            leader.backfill(old, later.timeS() * 1000, nowMs, replies::add);
+            leader.submit(old, Intake.BACKFILL, later.timeS() * 1000, nowMs, replies::add);
             state.apply(state.index() + 1, unapplied.entries.remove());
         }
         leader.poll(later, Cadence.of(0), 100);
@@ -284,6 +292,18 @@ class AdmissionTest {
         assertThat(replies)
                 .extracting(Verdicts::outcome)
                 .containsExactly(Verdicts.Outcome.OVERLOADED, Verdicts.Outcome.OVERLOADED, Verdicts.Outcome.JUDGED);
+    }
+
+    @Test
+    void onlyEventsThatWereRefusedBeforeAreSoughtAtAnyTime() {
+        Bytes old = at(EventFormat.nanos(NOW_S - 86_400, 0));
+
+        leader.submit(old, Intake.LIVE, NOW_S * 1000, 1, verdicts -> {});
+        leader.submit(old, Intake.BACKFILL, NOW_S * 1000, 1, verdicts -> {});
+        assertThat(atLeader.searchesAtAnyTime).isZero();
+
+        leader.submit(old, Intake.REFUSED_BEFORE, NOW_S * 1000, 1, verdicts -> {});
+        assertThat(atLeader.searchesAtAnyTime).isOne();
     }
 
     private static Bytes at(long... timesNanos) {

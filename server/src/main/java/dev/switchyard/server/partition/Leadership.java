@@ -5,6 +5,7 @@ import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LaneFeeders;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Deferred;
+import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Timeline;
@@ -58,17 +59,13 @@ final class Leadership implements CommitLine.Subscriber {
         poll();
     }
 
-    void submit(Bytes events, boolean backfill, Consumer<Verdicts> sender) {
+    void submit(Bytes events, Intake intake, Consumer<Verdicts> sender) {
         Consumer<Verdicts> reply = unanswered.admit(sender);
         if (reply == null) {
             return;
         }
         long realTimeMs = node.timeline().guessRealTimeMs();
-        judge(
-                () -> backfill
-                        ? leader.backfill(events, realTimeMs, Loop.nowMs(), reply)
-                        : leader.submit(events, realTimeMs, Loop.nowMs(), reply),
-                reply);
+        judge(() -> leader.submit(events, intake, realTimeMs, Loop.nowMs(), reply), reply);
     }
 
     private void judge(Supplier<@Nullable Deferred> attempt, Consumer<Verdicts> reply) {

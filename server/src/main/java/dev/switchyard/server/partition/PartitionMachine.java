@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Inheritance;
+import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
@@ -338,13 +339,13 @@ final class PartitionMachine implements ReplicatedMachine {
         return new LocalLog(partition, current.state, replica, loop, node.readers());
     }
 
-    void submit(Bytes events, boolean backfill, Consumer<Verdicts> reply) {
+    void submit(Bytes events, Intake intake, Consumer<Verdicts> reply) {
         loop.execute(() -> {
             Leadership leading = leadership;
             if (leading == null) {
                 reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
             } else {
-                leading.submit(events, backfill, reply);
+                leading.submit(events, intake, reply);
             }
         });
     }

@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.partition.Cadence;
+import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
@@ -179,16 +180,25 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     @Override
     public CompletableFuture<Verdicts> submit(int partition, Bytes events) {
-        return submit(partition, events, false);
+        return submit(partition, events, Intake.LIVE);
     }
 
     /** As {@link #submit}, but it backfills what is too late. Its answer waits a little for the adjustments to show. */
     public CompletableFuture<Verdicts> backfill(int partition, Bytes events) {
+        return backfill(partition, events, Intake.BACKFILL);
+    }
+
+    /** As {@link #backfill}, for events of the late list. */
+    public CompletableFuture<Verdicts> backfillRefused(int partition, Bytes events) {
+        return backfill(partition, events, Intake.REFUSED_BEFORE);
+    }
+
+    private CompletableFuture<Verdicts> backfill(int partition, Bytes events, Intake intake) {
         return inheritance
                 .learn()
                 .handle((learned, failure) -> failure == null)
                 .thenCompose(known -> known
-                        ? submit(partition, events, true)
+                        ? submit(partition, events, intake)
                         : CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED)))
                 .thenCompose(verdicts -> IntStream.range(0, verdicts.codes().length)
                                 .anyMatch(event -> verdicts.get(event) == Verdict.ADJUSTED)
@@ -198,7 +208,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                         : CompletableFuture.completedFuture(verdicts));
     }
 
-    private CompletableFuture<Verdicts> submit(int partition, Bytes events, boolean backfill) {
+    private CompletableFuture<Verdicts> submit(int partition, Bytes events, Intake intake) {
         PartitionMachine machine = machines.get(partition);
         if (machine == null || !machine.isLeading()) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
@@ -212,13 +222,13 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         int bytes = events.length();
         heldBytes.addAndGet(bytes);
         long askedMs = Loop.nowMs();
-        // A replica that is elected but still loads is not short of CPU.
-        boolean gauged = machine.isLeading();
+        // A replica that is elected but still loads is not short of CPU, nor is one that searches its whole disk.
+        boolean gauged = machine.isLeading() && intake != Intake.REFUSED_BEFORE;
         if (gauged) {
             gauge.asked(partition, bytes);
         }
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
-        machine.submit(events, backfill, verdicts -> {
+        machine.submit(events, intake, verdicts -> {
             heldBytes.addAndGet(-bytes);
             if (gauged && verdicts.outcome() == Verdicts.Outcome.JUDGED) {
                 gauge.judged(Loop.nowMs() - askedMs);

@@ -12,6 +12,7 @@ import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Deferred;
 import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.core.partition.Inheritance;
+import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
@@ -169,7 +170,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         if (leader == null) {
             reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         } else if (backfill) {
-            searchFor(leader, leader.backfill(events, machine.wallMs(), world.nowMs(), reply));
+            searchFor(leader, leader.submit(events, Intake.BACKFILL, machine.wallMs(), world.nowMs(), reply));
         } else {
             searchFor(leader, leader.submit(events, machine.wallMs(), world.nowMs(), reply));
         }

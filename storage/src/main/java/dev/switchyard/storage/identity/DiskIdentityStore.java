@@ -200,11 +200,22 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     @Override
     public @Nullable Search find(
             Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+        return find(identities, timesNanos, false, found, finished);
+    }
+
+    @Override
+    public @Nullable Search findAtAnyTime(
+            Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+        return find(identities, timesNanos, true, found, finished);
+    }
+
+    private @Nullable Search find(
+            Fingerprints identities, long[] timesNanos, boolean anyTime, boolean[] found, @Nullable Search finished) {
         requireOpen();
         if (!isLoaded()) {
             throw new IllegalStateException("the identities are not loaded yet");
         }
-        Search search = finder.find(identities, timesNanos, found, (FileSearch) finished);
+        Search search = finder.find(identities, timesNanos, anyTime, found, (FileSearch) finished);
         fitDepth();
         return search;
     }

@@ -51,12 +51,18 @@ final class Finder {
         this.files = files;
     }
 
+    /** @param anyTime whether to sweep every volume. That meets cold files, so it must not set the price of other sweeps. */
     @Nullable
-    FileSearch find(Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable FileSearch finished) {
+    FileSearch find(
+            Fingerprints identities,
+            long[] timesNanos,
+            boolean anyTime,
+            boolean[] found,
+            @Nullable FileSearch finished) {
         Arrays.fill(found, 0, identities.size(), false);
         long searchedSerial = -1;
         Sweep ran = finished == null ? null : finished.sweep();
-        if (ran != null) {
+        if (ran != null && !anyTime) {
             depth.ran(ran);
         }
         if (finished != null && finished.isComplete(volumes.retirements())) {
@@ -66,7 +72,7 @@ final class Finder {
         FileSearch search =
                 new FileSearch(identities.size(), volumes.tabledThroughSerial(), volumes.retirements(), nanoTime);
         List<Volume> old = onDiskFor(identities, timesNanos, found, searchedSerial);
-        List<Volume> swept = sweptAfter(searchedSerial);
+        List<Volume> swept = after(searchedSerial, anyTime ? volumes.onDisk() : depth.swept());
         boolean onDisk = !old.isEmpty() || !swept.isEmpty();
         places = places.length < identities.size() ? new int[2 * identities.size()] : places;
         boolean slow = usualReadNanos > SLOW_READ_NANOS && searchedSerial < 0;
@@ -86,10 +92,10 @@ final class Finder {
         boolean many =
                 searchedSerial < 0 && fromMemory > Math.max(PROMPT_READS, identities.size() / EVENTS_PER_PROMPT_READ);
         if (slow && !onDisk && search.size() == 0) {
-            return find(identities, timesNanos, found, search);
+            return find(identities, timesNanos, anyTime, found, search);
         } else if (slow || many || onDisk) {
             // A search stands alone, so one that a volume has outrun by leaving memory starts again.
-            return searchedSerial < 0 ? search : find(identities, timesNanos, found, null);
+            return searchedSerial < 0 ? search : find(identities, timesNanos, anyTime, found, null);
         }
         if (search.size() > 0) {
             search.read(files);
@@ -128,8 +134,7 @@ final class Finder {
         }
     }
 
-    private List<Volume> sweptAfter(long searchedSerial) {
-        List<Volume> swept = depth.swept();
+    private static List<Volume> after(long searchedSerial, List<Volume> swept) {
         return swept.isEmpty()
                 ? swept
                 : swept.stream()

@@ -2,6 +2,7 @@ package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.client.api.LateBill;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.server.http.Access;
@@ -9,21 +10,26 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
-import dev.switchyard.server.ingest.Gateway;
+import dev.switchyard.server.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** {@code POST /v1/late-events/bill}: backfills a page of the late list, and takes what has then counted off it. */
 public final class LateBilling {
-    private static final int PAGE_EVENTS = 10_000;
+    private static final int MOST_PAGE_EVENTS = 10_000;
+    /** Twice this is still within the gateway's patience. */
+    private static final long QUICK_PAGE_MS = 2_400;
 
     private final Refusals refusals;
-    private final Gateway gateway;
+    private final BiFunction<Bytes, Integer, CompletableFuture<BatchResult>> backfill;
+    /** Each event is looked up in every file of identities, so what fits in a page depends on the disks. */
+    private volatile int pageEvents = 1_000;
 
-    public LateBilling(Refusals refusals, Gateway gateway) {
+    public LateBilling(Refusals refusals, BiFunction<Bytes, Integer, CompletableFuture<BatchResult>> backfill) {
         this.refusals = refusals;
-        this.gateway = gateway;
+        this.backfill = backfill;
     }
 
     public Route route() {
@@ -33,7 +39,7 @@ public final class LateBilling {
     private CompletableFuture<Response> post(Request request) {
         try {
             return refusals.listing()
-                    .list(RefusalList.LATE, request.visibleTenant(), request.optional("after"), PAGE_EVENTS)
+                    .list(RefusalList.LATE, request.visibleTenant(), request.optional("after"), pageEvents)
                     .thenCompose(this::bill)
                     .thenApply(Response::json);
         } catch (IllegalArgumentException e) {
@@ -44,9 +50,21 @@ public final class LateBilling {
     private CompletableFuture<LateBill> bill(RefusalListing.Merged page) {
         Encoder run = new Encoder();
         page.refusals().forEach(refusal -> run.putRaw(refusal.event()));
-        return gateway.backfill(run.bytes(), page.refusals().size())
+        long startMs = Loop.nowMs();
+        return backfill.apply(run.bytes(), page.refusals().size())
+                .thenApply(result -> {
+                    pageEvents = nextPageEvents(pageEvents, result.size(), Loop.nowMs() - startMs);
+                    return result;
+                })
                 .thenComposeAsync(result -> refusals.settleEverywhere(counted(page.refusals(), result))
                         .thenApply(settled -> report(page, result)));
+    }
+
+    private static int nextPageEvents(int allowed, int sent, long tookMs) {
+        if (tookMs > QUICK_PAGE_MS) {
+            return Math.max(10, allowed / 2);
+        }
+        return Math.max(allowed, Math.min(MOST_PAGE_EVENTS, 2 * sent));
     }
 
     private static List<Refusal> counted(List<Refusal> sent, BatchResult result) {
