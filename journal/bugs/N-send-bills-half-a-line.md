@@ -10,8 +10,8 @@
 
 A second try doubted every end of an object that spans lines. A tester of the fix, a model, showed that a wrapped event then waited on a quiet pipe until it was too late, and that an event which had lost its `{` cost the one before it.
 
-A third try looked for the next member's name anywhere in the event's text, and ended the doubt with the line inside an array. A tester of clients, a model, had the half billed again for a meter named `data`, and for an array of wrapped events. Now the names of both sides' own members are compared, as the JSON parser reads them. In an array on a pipe, an event that has its data is still sent at the end of its line, so a brace just before a wrapped extension can go unnoticed there until the next line is refused.
+A third try looked for the next member's name anywhere in the event's text, and ended the doubt with the line inside an array. A tester of clients, a model, had the half billed again for a meter named `data`, and for an array of wrapped events. Now the names of both sides' own members are compared, as the JSON parser reads them. On a pipe, an event that has its data is sent at the end of its line, as the same tester showed that one with a comma after it otherwise waited until it was too late, so a brace just before a wrapped extension can go unnoticed there until the next line is refused.
 
-**Cost.** In a live pipe an event is sent at the end of its line, and no longer at its last brace. In an array, one without data waits for the next line.
+**Cost.** In a live pipe an event is sent at the end of its line, and no longer at its last brace. One that has no data and a comma after it waits for the next line.
 
 **Test.** `EventFileTest.whatStandsBeforeAStrayBraceIsNoEvent`, `onlyAPipeGivesUpAnArraysEventBeforeItsNextLine` and `anotherLineOrElementNeverSpoilsAnEvent`.

@@ -69,7 +69,7 @@ final class EventSplitter {
 
     /** The last line on which more members would show that a stray brace has ended the last piece early, or NONE. */
     private long doubtThroughLine = NONE;
-    /** If only an array's comma, which most events have after them, has prolonged the doubt: that comma's line. */
+    /** If only a comma, as in any array, has prolonged the doubt: that comma's line. */
     private long commaLine = NONE;
 
     private record Restart(long offsetInPiece, long line, long column, long indent) {}
@@ -200,7 +200,7 @@ final class EventSplitter {
             refuseIfEndedEarly();
         } else if (b == ',' && isEndInDoubt() && doubtThroughLine < Long.MAX_VALUE) {
             doubtThroughLine = Long.MAX_VALUE;
-            commaLine = openArrays > 0 ? line : NONE;
+            commaLine = line;
         } else if (b != ',' && b != '"') {
             doubtThroughLine = NONE;
         }

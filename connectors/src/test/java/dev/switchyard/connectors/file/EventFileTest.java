@@ -128,6 +128,7 @@ class EventFileTest {
         Path file = Files.writeString(dir.resolve("events"), first + " \"region\":\"eu\"}]");
 
         assertThat(new EventSplitter(true).feed(Bytes.utf8(first))).hasSize(1);
+        assertThat(new EventSplitter(true).feed(Bytes.utf8(first.substring(1)))).hasSize(1);
         try (EventFile events = new EventFile(trickle(Files.readAllBytes(file)), file)) {
             assertThat(read(events)).startsWith("1 the event has a } too many");
         }
