@@ -14,9 +14,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -104,6 +106,14 @@ final class Deliveries {
 
     boolean isEmpty() {
         return inFlight.isEmpty();
+    }
+
+    /** @param mostFull with so many partitions full, none is read, since the consumer keeps its last fetch for each */
+    Set<TopicPartition> readable(Set<TopicPartition> partitions, long mostFull) {
+        Set<TopicPartition> withRoom = partitions.stream()
+                .filter(partition -> hasRoomFor(partition, partitions.size()))
+                .collect(Collectors.toSet());
+        return partitions.size() - withRoom.size() < mostFull ? withRoom : Set.of();
     }
 
     /**

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record KafkaSettings(
         List<String> topics, String deadLetterTopic, Map<String, String> properties, Set<String> acceptedGaps) {
+    private static final int FETCH_BYTES = 16 << 20;
+    /** So many fit in half of the heap. */
+    static final long MOST_KEPT_FETCHES = Math.max(1, Runtime.getRuntime().maxMemory() / 2 / FETCH_BYTES);
+
     private static final String RESET = "auto.offset.reset";
     /** Without these, an event could be lost, or an aborted one billed. */
     private static final Map<String, String> FIXED =
@@ -61,7 +65,7 @@ public record KafkaSettings(
                 "max.partition.fetch.bytes",
                 "" + (4 << 20),
                 "fetch.max.bytes",
-                "" + (16 << 20),
+                "" + FETCH_BYTES,
                 "receive.buffer.bytes",
                 "-1"));
         settings.put(RESET, "none"); // The source resets by itself: any policy of the consumer's can skip records.

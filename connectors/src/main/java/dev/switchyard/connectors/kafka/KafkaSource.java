@@ -145,9 +145,9 @@ public final class KafkaSource {
     private ConsumerRecords<byte[], byte[]> poll() {
         Set<TopicPartition> placed = offsets.partitions();
         Set<TopicPartition> paused = consumer.paused();
+        Set<TopicPartition> readable = deliveries.readable(placed, KafkaSettings.MOST_KEPT_FETCHES);
         for (TopicPartition partition : consumer.assignment()) {
-            boolean wanted =
-                    gaps.isEmpty() && placed.contains(partition) && deliveries.hasRoomFor(partition, placed.size());
+            boolean wanted = gaps.isEmpty() && readable.contains(partition);
             if (wanted && paused.contains(partition)) {
                 consumer.resume(List.of(partition));
             } else if (!wanted && !paused.contains(partition)) {

@@ -69,6 +69,21 @@ class DeliveriesTest {
                 .isTrue();
     }
 
+    @Test
+    void nothingIsReadWhileTooManyPartitionsMayEachHoldAFetch() {
+        Set<TopicPartition> all = Set.of(WAITING, OTHER, new TopicPartition("usage", 2));
+        while (deliveries.hasRoomFor(WAITING, all.size())) {
+            send(WAITING, "waiting", 1 << 20);
+        }
+
+        assertThat(deliveries.readable(all, 2)).hasSize(2).doesNotContain(WAITING);
+        assertThat(deliveries.readable(all, 1)).isEmpty();
+
+        receipts.forEach(receipt -> receipt.complete(COUNTED));
+        deliveries.settle(Duration.ZERO);
+        assertThat(deliveries.readable(all, 1)).isEqualTo(all);
+    }
+
     private void send(TopicPartition partition, String name, int bytes) {
         byte[] value = new byte[1];
         ConsumerRecord<byte[], byte[]> large = new ConsumerRecord<>(

@@ -1,0 +1,15 @@
+# The Kafka source ran out of memory while the cluster was away
+
+**Found by** a tester of clients and connectors, a model.
+
+**How it showed.** With a backlog in 400 partitions and the cluster frozen, the source died within seconds, on its default heap.
+
+**Cause.** [An earlier fix](N-one-tenant-stops-kafka-source.md) paused partitions one by one. The consumer keeps a paused partition's last fetch, and went on fetching for the others.
+
+**Fix.** Once as many partitions are full as their fetches could fill half of the heap, none is read. A kept fetch can pin its whole reply, so each counts as 16 MiB.
+
+**Cost.** On a heap of 1 GiB, about 30 partitions that wait for a tenant hold up all the others.
+
+**Other ways.** The consumer has no call that drops a fetch. Seeking away and back would do it, but risks the position and its epoch.
+
+**Test.** `DeliveriesTest.nothingIsReadWhileTooManyPartitionsMayEachHoldAFetch`.
