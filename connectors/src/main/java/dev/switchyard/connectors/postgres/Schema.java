@@ -56,6 +56,10 @@ final class Schema {
                     + " holds the totals of another cluster or founding, and this one was not"
                     + " restored from it: choose another --schema");
         }
+        if (!own) {
+            // Its backup may hold what an earlier takeover set aside.
+            sql.update("UPDATE feed SET position = 0, adjustment_position = 0 WHERE cluster = ?", owner);
+        }
         if (!own || foundedS == 0) {
             sql.update(
                     "UPDATE feed SET cluster = ?, founded_s = ?, taking_over = taking_over OR ? WHERE cluster = ?",

@@ -81,6 +81,8 @@ final class Takeover {
                 sql.commit();
             }
         }
+        // Those come back from the feed, and must not be made again by hand.
+        sql.update("DELETE FROM superseded_adjustments WHERE position = ANY ('{%s}'::bigint[])".formatted(positions));
         sql.commit();
         checkedPosition = throughPosition;
     }

@@ -384,12 +384,21 @@ class PostgresSinkTest {
                     () -> catchThrowable(() -> fresh.api().window(Events.window(time), "-", Duration.ZERO)) != null);
             sink(fresh, "lost").exits(0);
             sink(fresh, "afresh").exits(0);
+
+            // As if this cluster's charter had first been founded from an older backup, which lacked an adjustment.
+            postgres.sql("""
+                    WITH moved AS (DELETE FROM afresh.adjustments WHERE tenant = 'lost' RETURNING *)
+                    INSERT INTO afresh.superseded_adjustments SELECT (SELECT cluster FROM afresh.feed), * FROM moved;
+                    UPDATE afresh.feed SET founded_s = founded_s - 1""");
+            sink(fresh, "afresh").exits(0);
         }
 
         assertThat(inView("lost")).containsExactly("2 11", "4 11");
         assertThat(postgres.sql("SELECT sum FROM lost.superseded_adjustments")).containsExactly("100", "100");
         assertThat(postgres.sql("SELECT sum FROM lost.superseded_totals")).containsExactly("1000");
         assertThat(inView("afresh", "lost")).containsExactly("4 11");
+        assertThat(postgres.sql("SELECT sum FROM afresh.superseded_adjustments"))
+                .isEmpty();
     }
 
     @Test
