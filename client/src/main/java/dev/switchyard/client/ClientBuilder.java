@@ -144,7 +144,7 @@ public final class ClientBuilder {
                     new RpcCarrier(rpc, backfill ? IngestProtocol.BACKFILL : IngestProtocol.SUBMIT, giveUpAfter);
             EventRouter router = new EventRouter(
                     layout.partitioner(),
-                    directory,
+                    directory::leaderOrDenier,
                     carrier,
                     policy,
                     network.loops().next());

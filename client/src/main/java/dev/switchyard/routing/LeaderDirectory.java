@@ -5,6 +5,7 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
+import dev.switchyard.transport.RpcException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,6 +52,8 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
     private final AtomicBoolean reviewDue = new AtomicBoolean();
     private final Map<String, Watch> watches = new HashMap<>();
     private long nextLayoutMs;
+    /** A node that has refused the token, while none says who leads. */
+    private volatile @Nullable String denier;
 
     private static final class Watch {
         final String node;
@@ -78,6 +81,12 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
             reviewSoon();
         }
         return view.leader;
+    }
+
+    /** While the token is refused, no leader can be learned. This then names a node that refuses, so that a call to it fails for that cause. */
+    public @Nullable String leaderOrDenier(GroupId group) {
+        String leader = leader(group);
+        return leader != null ? leader : denier;
     }
 
     /** The listener runs after any leader may have changed, and must not block. */
@@ -178,6 +187,7 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
 
     private void heard(Watch watch, Bytes reply) {
         long digest = Claim.digest(reply);
+        denier = null;
         if (watches.get(watch.node) == watch && digest != watch.digest) {
             watch.digest = digest;
             replaceClaims(watch, Claim.decode(reply));
@@ -190,6 +200,13 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
                 watch.node,
                 Failures.of(failure).getMessage());
         watch.digest = 0;
+        boolean denied = Failures.of(failure).kind() == RpcException.Kind.DENIED;
+        if (denied && denier == null && watches.values().stream().allMatch(each -> each.digest == 0)) {
+            denier = watch.node;
+            listeners.forEach(Runnable::run);
+        } else if (!denied && watch.node.equals(denier)) {
+            denier = null;
+        }
         replaceClaims(watch, List.of());
         loop.schedule(() -> poll(watch), REWATCH_MS, TimeUnit.MILLISECONDS);
     }

@@ -41,7 +41,7 @@ public final class RpcServer implements RpcRegistry, AutoCloseable {
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
 
-    /** @param tokens asked for every request, on a network thread, so that a revoked token stops at once */
+    /** @param tokens asked for every request, on a network thread, so that a revoked token stops at once. If it cannot tell, it throws the {@link RpcException} that the caller gets. */
     public RpcServer(EventLoopGroup loops, Predicate<String> tokens, int maxRequestBytes, @Nullable SslContext tls) {
         this.loops = loops;
         this.tokens = tokens;

@@ -66,7 +66,7 @@ final class ServerConnection extends FrameReader {
     @Override
     boolean admits(ChannelHandlerContext context, int tag, int id, int length) {
         if (token != null) {
-            return length <= maxRequestBytes && tokens.test(token) && takeRoom(length);
+            return length <= maxRequestBytes && objection(token) == null && takeRoom(length);
         }
         if (tag != Frame.HELLO || length > Frame.MAX_HELLO_BYTES) {
             context.close();
@@ -95,13 +95,14 @@ final class ServerConnection extends FrameReader {
         giveRoom();
         Bytes body = frame.body();
         RpcHandler handler = handlers.get(frame.tag());
+        RpcException objection = token != null && body == null ? objection(token) : null;
         if (token == null) {
             greet(context, frame.id(), body == null ? "" : new String(body.array(), UTF_8));
         } else if (crowdedOut) {
             crowdedOut = false;
             fail(context, frame.id(), Kind.UNREACHABLE, "too many large requests are arriving at this node");
-        } else if (body == null && !tokens.test(token)) {
-            fail(context, frame.id(), Kind.DENIED, "the token is no longer valid");
+        } else if (objection != null) {
+            fail(context, frame.id(), objection.kind(), String.valueOf(objection.getMessage()));
         } else if (body == null) {
             fail(context, frame.id(), Kind.FAILED, "a request may have at most " + maxRequestBytes + " bytes");
         } else if (handler == null) {
@@ -114,14 +115,25 @@ final class ServerConnection extends FrameReader {
     }
 
     private void greet(ChannelHandlerContext context, int version, String offered) {
+        RpcException objection = objection(offered);
         if (version != Frame.WIRE_VERSION) {
             refuseRelease(context, version);
-        } else if (tokens.test(offered)) {
+        } else if (objection == null) {
             token = offered;
             context.writeAndFlush(Frame.encode(context.alloc(), Frame.HELLO, Frame.WIRE_VERSION));
         } else {
-            fail(context, version, Kind.DENIED, "the token is unknown or revoked, or may not use this port")
+            fail(context, version, objection.kind(), String.valueOf(objection.getMessage()))
                     .addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    private @Nullable RpcException objection(String offered) {
+        try {
+            return tokens.test(offered)
+                    ? null
+                    : new RpcException(Kind.DENIED, "the token is unknown or revoked, or may not use this port");
+        } catch (RpcException cannotTell) {
+            return cannotTell;
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.control.TokenDoubt;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -95,9 +96,8 @@ public final class RouteTable {
         }
         Grant grant = link.authenticate(authorization.substring(BEARER.length()).strip());
         if (grant == null) {
-            // A client gives up on a 401, and a node that is out of touch may merely not know the token yet.
-            throw link.timeline().timeS() == 0 || !link.isInTouch()
-                    ? new Problem(503, "this node does not know the token, but is out of touch with the cluster")
+            throw TokenDoubt.isIn(link)
+                    ? new Problem(503, TokenDoubt.MESSAGE)
                     : unauthorized("the token is unknown or revoked");
         }
         if (!access.allows(grant)) {

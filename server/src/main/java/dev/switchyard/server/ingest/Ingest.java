@@ -15,10 +15,12 @@ import dev.switchyard.routing.RoutingPolicy;
 import dev.switchyard.routing.RpcCarrier;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.control.TokenDoubt;
 import dev.switchyard.server.ingest.refused.LateListRecord;
 import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
+import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -129,6 +131,9 @@ public final class Ingest implements AutoCloseable {
     /** Whether a token may use the client port. */
     public boolean admits(String token) {
         Grant grant = link.authenticate(token);
+        if (grant == null && TokenDoubt.isIn(link)) {
+            throw new RpcException(RpcException.Kind.UNREACHABLE, TokenDoubt.MESSAGE);
+        }
         return grant != null && grant.allows(Grant.Role.INGEST);
     }
 

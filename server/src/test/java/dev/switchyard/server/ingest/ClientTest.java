@@ -203,6 +203,27 @@ class ClientTest extends IngestFixture {
     }
 
     @Test
+    void aNodeThatIsOutOfTouchDoesNotBlameTheToken() {
+        cluster.inTouch = false;
+
+        assertThatThrownBy(() -> cluster.client()
+                        .token("new")
+                        .connectTimeout(Duration.ofSeconds(2))
+                        .connect())
+                .hasMessageNotContaining("refused the token");
+    }
+
+    @Test
+    void aTokenRevokedWhileNoLeaderIsKnownIsNamedAsTheCause() throws Exception {
+        try (SwitchyardClient client =
+                cluster.client().giveUpAfter(Duration.ofSeconds(20)).connect()) {
+            cluster.revoked = true;
+
+            assertThat(client.send(event(1)).join().problem()).contains("token");
+        }
+    }
+
+    @Test
     void aTokenRevokedLaterIsNamedAsTheCause() throws Exception {
         try (SwitchyardClient client = cluster.client().connect()) {
             assertThat(client.send(event(1)).join().isCounted()).isTrue();

@@ -56,6 +56,7 @@ final class MockNodes implements AutoCloseable {
     final List<Node> nodes = new ArrayList<>();
     final Set<List<String>> accepted = ConcurrentHashMap.newKeySet();
     volatile boolean revoked;
+    volatile boolean inTouch = true;
     volatile boolean namesWereLent;
 
     private final Path folder;
@@ -254,6 +255,7 @@ final class MockNodes implements AutoCloseable {
                                 .toList();
                     case "timeline" -> Timeline.EMPTY.withTick(LOG_TIME_S);
                     case "placement" -> groups().collect(Collectors.toMap(group -> group, group -> names()));
+                    case "isInTouch" -> inTouch;
                     case "authenticate" -> grant((String) arguments[0]);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
