@@ -309,8 +309,8 @@ public final class ControlState {
             outcome = Outcome.refused(refusal.reason());
         }
         remember(request.id(), outcome);
-        // A rollback that finds no ramp must hold too, against a first step that is still on its way.
-        boolean holds = outcome.succeeded() || (request.command() instanceof Command.Rollback && config.ramp() == null);
+        // One that finds nothing to stop must hold too, against a first step that is still on its way.
+        boolean holds = outcome.succeeded() || Precedence.stopsRamp(request.command());
         if (upgraded && Precedence.subject(request.command()) != null && holds) {
             config = config.revision() == order.revision() ? config.revised() : config;
             precedence = precedence.after(request.command(), config.revision());

@@ -34,9 +34,11 @@ public record Precedence(Map<String, Long> revisions) {
         if (command instanceof Command.Rollback rollback && rollback.recompute() && ramp != null) {
             return Stream.of(STEPS, "version " + ramp.candidate());
         }
-        return command instanceof Command.Rollback || command instanceof Command.Pause
-                ? Stream.of(STEPS)
-                : Stream.ofNullable(subject(command));
+        return stopsRamp(command) ? Stream.of(STEPS) : Stream.ofNullable(subject(command));
+    }
+
+    static boolean stopsRamp(Command command) {
+        return command instanceof Command.Rollback || command instanceof Command.Pause;
     }
 
     /** For a command that has a {@link #subject}. */

@@ -42,6 +42,22 @@ class PrecedenceTest {
         assertThat(rig.buckets("v1")).isEqualTo(BucketSet.ALL);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rollback", "rollback of v2", "pause"})
+    void aStepDoesNotLandAfterAStopThatWasRefusedBecauseOfAnEarlierRamp(String stop) {
+        rig.deployed("earlier").done(Command.RampSet.of("earlier", 100, Command.By.BUCKETS));
+        rig.runUntil(() -> rig.execute(new Command.Retire("v1")).succeeded());
+        Request step = sentNow("ana");
+
+        Command command = stop.equals("pause")
+                ? new Command.Pause()
+                : new Command.Rollback(false, stop.equals("rollback") ? null : "v2");
+        assertThat(rig.execute(command).kind()).isEqualTo(Outcome.Kind.REFUSED);
+
+        assertThat(rig.send(step)).extracting(Outcome::kind).containsExactly(Outcome.Kind.REFUSED);
+        assertThat(rig.buckets("earlier")).isEqualTo(BucketSet.ALL);
+    }
+
     @Test
     void neitherAPlansStepsNorOtherSubjectsOvertakeACommand() {
         rig.done(Command.RampStart.of("v2", List.of(5.0, 50.0), 600, true));
