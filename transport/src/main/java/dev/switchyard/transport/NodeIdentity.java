@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -36,6 +37,19 @@ record NodeIdentity(PrivateKey key, List<X509Certificate> chain) {
         signature.initVerify(chain.get(0).getPublicKey());
         if (!signature.verify(signed)) {
             throw new GeneralSecurityException("node.key is not the key of node.pem");
+        }
+    }
+
+    boolean isSignedByOneOf(List<PublicKey> authorities) {
+        return chain.stream().anyMatch(link -> authorities.stream().anyMatch(authority -> isSigned(link, authority)));
+    }
+
+    private static boolean isSigned(X509Certificate certificate, PublicKey by) {
+        try {
+            certificate.verify(by);
+            return true;
+        } catch (GeneralSecurityException e) {
+            return false;
         }
     }
 

@@ -37,6 +37,7 @@ public final class NodeTls {
             SslContext mutualServer,
             SslContext mutualClient,
             Instant expires,
+            NodeIdentity own,
             List<PublicKey> authorities) {}
 
     /** @param host the node's own, which each certificate must be for */
@@ -79,7 +80,8 @@ public final class NodeTls {
         try {
             Loaded next = load();
             // Connections that are open would hide that no peer can make a new one.
-            if (Collections.disjoint(next.authorities(), loaded.authorities())) {
+            if (Collections.disjoint(next.authorities(), loaded.authorities())
+                    || !next.own().isSignedByOneOf(next.authorities())) {
                 throw new IOException(
                         "the files in " + folder + " are of another authority, which needs a restart of all nodes");
             }
@@ -125,6 +127,7 @@ public final class NodeTls {
                     files.mutualServer(),
                     files.mutualClient(),
                     ends.isBefore(authorityEnds) ? ends : authorityEnds,
+                    own,
                     authorities.stream().map(X509Certificate::getPublicKey).toList());
         } catch (GeneralSecurityException | IOException | RuntimeException e) {
             throw new IOException("cannot use the certificate in " + folder + ": " + e.getMessage(), e);

@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +22,8 @@ import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RenewalTest {
     @TempDir
@@ -64,8 +67,9 @@ class RenewalTest {
         assertThat(folder).isEmptyDirectory();
     }
 
-    @Test
-    void aRunningNodeKeepsItsCertificateIfTheNewOneIsOfAnotherAuthority() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"ca.pem node.pem node.key", "node.pem node.key"})
+    void aRunningNodeKeepsItsCertificateIfTheNewOneIsOfAnotherAuthority(String copied) throws IOException {
         Certificates own = new Certificates(folder.resolve("own"));
         own.issue("a", List.of("10.0.0.1"), Duration.ofDays(1));
         NodeTls tls = new NodeTls(own.folderOf("a"), "10.0.0.1");
@@ -73,8 +77,12 @@ class RenewalTest {
 
         Certificates other = new Certificates(folder.resolve("other"));
         other.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
-        Files.move(own.folderOf("a"), folder.resolve("before"));
-        Files.move(other.folderOf("a"), own.folderOf("a"));
+        for (String name : copied.split(" ", -1)) {
+            Files.copy(
+                    other.folderOf("a").resolve(name),
+                    own.folderOf("a").resolve(name),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
         tls.refresh();
 
         assertThat(tls.expires()).isEqualTo(first);
