@@ -7,6 +7,7 @@ ALTER TABLE feed ADD founded_s bigint NOT NULL DEFAULT 0;
 CREATE TABLE superseded_windows (replaced_by text NOT NULL, LIKE windows);
 CREATE TABLE superseded_totals (replaced_by text NOT NULL, LIKE totals);
 CREATE TABLE superseded_adjustments (replaced_by text NOT NULL, LIKE adjustments);
+ALTER TABLE superseded_adjustments REPLICA IDENTITY FULL;
 
 -- How far each size is known to be copied: windows that start in [kept_from, sealed_before) are, unless they were missed.
 CREATE TABLE sizes (
