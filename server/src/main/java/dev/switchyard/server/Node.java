@@ -250,7 +250,7 @@ public final class Node implements AutoCloseable {
         List<Route> routes = new ArrayList<>(List.of(audits.route()));
         routes.add(AdjustmentsRoute.of(ledger.adjustments(), readers.prompt()));
         routes.add(BacklogRoute.of(ledger, caller, readers.prompt()));
-        routes.addAll(keep(new RestateRoute(settings, control, ledger, caller, readers.bulk()))
+        routes.addAll(keep(new RestateRoute(settings, control, control::seenLogTimeS, ledger, caller, readers.bulk()))
                 .routes());
         routes.add(new LateBilling(ingest.refusals(), ingest::backfillRefused).route());
         routes.addAll(RefusalRoutes.of(ingest.refusals()));

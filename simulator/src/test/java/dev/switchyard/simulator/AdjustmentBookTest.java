@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.RestateOrder;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.RestatedSpans;
@@ -90,6 +91,28 @@ class AdjustmentBookTest {
         assertThat(Unfinished.in(store).any()).isTrue();
         take(List.of(RestatedSpans.finishing(HOUR.startS(), HOUR.endS()), RestateRuns.ending(2)));
         assertThat(new RestateRuns(store).all()).isEmpty();
+    }
+
+    @Test
+    void aRunOrAnAbandonThatWasSentEarlierDoesNotUndoALaterRun() {
+        take(List.of(RestateOrder.dated(RestateRuns.beginning(1, HOUR, "v2", "v2-b0", false), 200)));
+        take(1, List.of(RestatedSpans.beginningAPiece(HOUR.startS(), HOUR.endS())));
+        AdjustmentSlice abandon = RestatedSpans.finishing(HOUR.startS(), HOUR.endS());
+
+        take(List.of(
+                RestateOrder.dated(abandon, 199),
+                RestateRuns.ending(1),
+                RestateOrder.dated(RestateRuns.beginning(2, HOUR, "v3", "v3-b0", false), 199),
+                RestateOrder.dated(RestateRuns.beginning(3, HOUR, "v2", "v2-b0", false), 199),
+                RestateOrder.dated(RestateRuns.beginning(4, new Window(3600, 0), "v3", "v3-b0", false), 199)));
+        assertThat(new RestateRuns(store).all()).extracting(RestateRuns.Run::id).containsExactly(3L, 4L);
+        assertThat(Unfinished.in(store).any()).isTrue();
+
+        take(List.of(
+                RestateOrder.dated(abandon, 200),
+                RestateOrder.dated(RestateRuns.beginning(5, HOUR, "v3", "v3-b0", false), 200)));
+        assertThat(new RestateRuns(store).all()).extracting(RestateRuns.Run::id).containsExactly(4L, 5L);
+        assertThat(Unfinished.in(store).any()).isFalse();
     }
 
     @Test

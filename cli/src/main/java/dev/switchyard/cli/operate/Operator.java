@@ -119,6 +119,11 @@ final class Operator {
         return convert(status, Status.class);
     }
 
+    /** As of connecting. */
+    String logTime() {
+        return status.path("log_time").asText();
+    }
+
     boolean seesAll() {
         return status.has("nodes");
     }

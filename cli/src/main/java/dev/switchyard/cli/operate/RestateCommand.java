@@ -42,17 +42,19 @@ public final class RestateCommand extends ClusterCommand {
 
     @Override
     public Integer call() {
-        String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip());
+        if (abandon && dryRun) {
+            throw Failure.wrongCall("give --abandon or --dry-run, not both");
+        }
+        Operator operator = connect();
+        String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip()) + "&log_time="
+                + ClusterApi.escape(operator.logTime());
         if (abandon) {
-            if (dryRun) {
-                throw Failure.wrongCall("give --abandon or --dry-run, not both");
-            }
             return out.result(
-                    Map.of("spans", connect().postOnce("/v1/restate/abandon" + span, Duration.ofSeconds(30))),
+                    Map.of("spans", operator.postOnce("/v1/restate/abandon" + span, Duration.ofSeconds(30))),
                     "Exports no longer wait for a restatement within this span. Its windows stay as they are.");
         }
         String query = span + "&with=" + ClusterApi.escape(version) + "&dry_run=" + dryRun;
-        JsonNode reply = connect().postOnce("/v1/restate" + query, TIMEOUT);
+        JsonNode reply = operator.postOnce("/v1/restate" + query, TIMEOUT);
         RestateReport report = Operator.convert(reply, RestateReport.class);
         return out.result(reply, summary(report) + differences(report));
     }

@@ -22,7 +22,8 @@ public final class AdjustmentBook {
     /** @param leastPosition new positions lie above it */
     public void take(AdjustmentSlice slice, long timeS, long leastPosition) {
         AdjustmentSlice.Basis basis = slice.basis();
-        if (new RestateRuns(store).take(slice)
+        if (!new RestateOrder(store).admits(slice)
+                || new RestateRuns(store).take(slice)
                 || new RestatedSpans(store).take(slice, newest)
                 || new Restaters(store).take(basis)
                 || new StaleBackfills(store).take(basis)) {

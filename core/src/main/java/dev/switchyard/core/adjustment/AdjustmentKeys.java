@@ -13,6 +13,7 @@ final class AdjustmentKeys {
     static final byte[] RESTATERS = key('V');
     static final byte[] STALE = key('D');
     static final byte[] RUNS = key('L');
+    static final byte[] BEGUN = key('O');
     static final byte[] UNFINISHED = key('U');
 
     private AdjustmentKeys() {}

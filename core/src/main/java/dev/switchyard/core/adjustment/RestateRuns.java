@@ -10,7 +10,7 @@ import java.util.Map;
  * later ends the earlier. That needs no guess at whether the earlier one's node is alive.
  */
 public record RestateRuns(SortedStore store) {
-    private static final int BEGINS = -6;
+    static final int BEGINS = -6;
     private static final int BEGINS_IF_FREE = -7;
     private static final int ENDS = -8;
 

@@ -7,7 +7,7 @@ import java.util.List;
 /** The ledger's list of {@link RestatedSpan}s. The marks that change it travel as slices without bytes. */
 public record RestatedSpans(SortedStore store) {
     private static final int BEGINS_A_PIECE = -2;
-    private static final int FINISHES = -3;
+    static final int FINISHES = -3;
 
     public static AdjustmentSlice beginningAPiece(long fromS, long untilS) {
         return mark(BEGINS_A_PIECE, fromS, untilS);

@@ -1,5 +1,6 @@
 package dev.switchyard.server.audit;
 
+import dev.switchyard.core.adjustment.RestateOrder;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.worker.Build;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 
 /** {@code POST /v1/restate}. A node runs one at a time, on a thread that does nothing else. */
 public final class RestateRoute implements AutoCloseable {
@@ -28,17 +30,27 @@ public final class RestateRoute implements AutoCloseable {
     private static final int MAX_WINDOWS = 50_000;
 
     private final Restatement.Services node;
+    private final LongSupplier seenLogTimeS;
     private final ExecutorService thread = Pools.start("restating", 1, Thread.MIN_PRIORITY);
     private final Semaphore turn = new Semaphore(1);
 
-    public RestateRoute(Settings settings, ClusterLink link, RemoteLedger ledger, GroupCaller caller, Executor pool) {
+    /** @param seenLogTimeS a log time from no later than the arrival of a request that was just read */
+    public RestateRoute(
+            Settings settings,
+            ClusterLink link,
+            LongSupplier seenLogTimeS,
+            RemoteLedger ledger,
+            GroupCaller caller,
+            Executor pool) {
+        this.seenLogTimeS = seenLogTimeS;
         node = Restatement.Services.of(settings, link, ledger, caller, pool);
     }
 
     public List<Route> routes() {
         return List.of(
-                Route.post("/v1/restate", Access.OPERATE, this::post).withQuery("from", "to", "with", "dry_run"),
-                Route.post("/v1/restate/abandon", Access.OPERATE, this::abandon).withQuery("from", "to"),
+                Route.post("/v1/restate", Access.OPERATE, this::post)
+                        .withQuery("from", "to", "with", "dry_run", "log_time"),
+                Route.post("/v1/restate/abandon", Access.OPERATE, this::abandon).withQuery("from", "to", "log_time"),
                 Route.get("/v1/restated-spans", Access.READ, request -> spans()));
     }
 
@@ -53,6 +65,7 @@ public final class RestateRoute implements AutoCloseable {
         if (fromS < 0 || untilS <= fromS) {
             throw Problem.badRequest("'to' must be after 'from', and that after 1970");
         }
+        long sentS = sentS(request);
         RemoteAdjustments ledger = node.ledger().adjustments();
         return ledger.cut()
                 .thenAccept(cut -> RestateBounds.requireAbandonable(
@@ -62,8 +75,28 @@ public final class RestateRoute implements AutoCloseable {
                                 .filter(stale -> !cut.due().contains(stale))
                                 .map(StaleBackfills.Stale::window)
                                 .toList()))
-                .thenCompose(checked -> ledger.offer(RestatedSpans.finishing(fromS, untilS)))
-                .thenCompose(cursor -> spans());
+                .thenCompose(checked -> ledger.offer(RestateOrder.dated(RestatedSpans.finishing(fromS, untilS), sentS)))
+                .thenCompose(cursor -> ledger.cut())
+                .thenApply(cut -> {
+                    if (cut.unfinished().spans().stream()
+                            .anyMatch(span -> fromS <= span.fromS() && span.untilS() <= untilS)) {
+                        throw new Problem(
+                                409,
+                                "a later `restate` of these windows came first; run it again if it is still wanted");
+                    }
+                    return Response.json(cut.restated());
+                });
+    }
+
+    /** Never 0, which means undated. Nor in the future, which would bar every later restatement. */
+    private long sentS(Request request) {
+        return Math.max(
+                1,
+                request.optional("log_time") == null
+                        ? seenLogTimeS.getAsLong()
+                        : Math.min(
+                                request.time("log_time").getEpochSecond(),
+                                node.link().timeline().timeS()));
     }
 
     private CompletableFuture<Response> post(Request request) {
@@ -83,11 +116,12 @@ public final class RestateRoute implements AutoCloseable {
         }
         Window span = new Window(untilS - fromS, fromS);
         boolean dryRun = request.flag("dry_run");
+        long sentS = sentS(request);
         if (!turn.tryAcquire()) {
             throw new Problem(409, "this node is restating already; try again when that is done");
         }
         return CompletableFuture.supplyAsync(
-                        () -> Response.json(Restatement.run(node, span, version, build, dryRun)), thread)
+                        () -> Response.json(Restatement.run(node, span, version, build, dryRun, sentS)), thread)
                 .whenComplete((response, failure) -> turn.release());
     }
 

@@ -4,6 +4,7 @@ import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.RestateOrder;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.Restaters;
@@ -128,7 +129,7 @@ final class Restatement {
 
     private void mend(StaleBackfills.Stale stale) {
         check();
-        asARun(() -> {
+        asARun(0, () -> {
             // An operator may have restated it since it was listed.
             if (cut().due().contains(stale)) {
                 restateOrSplit(new Piece(whole, stale.buckets(), RowShare.ALL));
@@ -139,7 +140,8 @@ final class Restatement {
         }
     }
 
-    static RestateReport run(Services node, Window asked, String version, Build build, boolean dryRun) {
+    /** @param sentS a log time from no later than the sending of the request */
+    static RestateReport run(Services node, Window asked, String version, Build build, boolean dryRun, long sentS) {
         Function<Window, Restatement> of = span -> new Restatement(node, span, version, build, dryRun, null);
         List<Restaters.Span> earlier = node.ledger.adjustments().cut().join().restaters();
         return of.apply(RestateBounds.widened(
@@ -148,10 +150,10 @@ final class Restatement {
                         earlier,
                         node.settings,
                         span -> of.apply(span).objection() == null))
-                .run(earlier);
+                .run(earlier, sentS);
     }
 
-    private RestateReport run(List<Restaters.Span> earlier) {
+    private RestateReport run(List<Restaters.Span> earlier, long sentS) {
         try {
             check();
             RestateBounds.requireNoHarmfulCut(
@@ -162,7 +164,7 @@ final class Restatement {
             if (dryRun) {
                 restateAll();
             } else {
-                asARun(this::recordAll);
+                asARun(sentS, this::recordAll);
             }
         } catch (CompletionException | Problem e) {
             throw explained(Futures.cause(e));
@@ -191,10 +193,10 @@ final class Restatement {
                 listed);
     }
 
-    private void asARun(Runnable work) {
+    private void asARun(long sentS, Runnable work) {
         run = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         try {
-            offer(RestateRuns.beginning(run, whole, version, build.id(), !marksSpan));
+            offer(RestateOrder.dated(RestateRuns.beginning(run, whole, version, build.id(), !marksSpan), sentS));
             work.run();
             cut(); // If the run has lasted until now, the ledger has taken all that it offered.
         } finally {

@@ -68,6 +68,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private final ScheduledExecutorService disk = Loops.start("control-disk");
     private final ScheduledExecutorService pauses = Loops.start("control-pauses");
     private final SeenRevision seen;
+    private final SeenRevision seenTime;
     private final ViewCopy copy;
     private final NodeClock clock;
     private final LocalReplicas steward;
@@ -99,6 +100,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         folder = new ControlFolder(config);
         copy = new ViewCopy(config.charter(), folder.view(), disk);
         seen = new SeenRevision(Loops::nowMs, () -> copy.get().config().revision());
+        seenTime = new SeenRevision(Loops::nowMs, () -> timeline().timeS());
         clock = new NodeClock(folder.witness(), wallMs, disk);
         steward = new LocalReplicas(config, copy, clock, workers, vitals);
         moved = new MovedNodes(config.self(), config.seeds(), rpc, this::members, this::isInTouch, Loops::nowMs);
@@ -169,6 +171,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         }
         poller.start();
         pauses.scheduleWithFixedDelay(seen::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+        pauses.scheduleWithFixedDelay(seenTime::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(
                 () -> steward.rejoin(moved.isAccepted()), 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(() -> jars.keepOnly(builds().values()), 1, 1, TimeUnit.HOURS);
@@ -256,6 +259,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public CompletableFuture<Long> seenRevision() {
         return seen.date(ask(Methods.REVISION, REVISION_TIMEOUT, Map.of(), Long.class));
+    }
+
+    /** Log time, or what it was before a pause that has just ended. */
+    public long seenLogTimeS() {
+        return seenTime.look();
     }
 
     @Override
