@@ -10,6 +10,10 @@ import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Durations;
@@ -189,11 +193,27 @@ final class Restoration {
 
     /** A large window has only the events of its smallest ones, unless another build may have computed it. */
     private void noteEvents(Window window, boolean restated) {
-        boolean changedSince = Objects.requireNonNull(parser.start()).history().eras().stream()
-                .anyMatch(era -> era.routing().newest().effectiveFromS() > window.startS());
-        if (window.sizeS() == settings.smallestS() || restated || changedSince) {
-            newestEventS = Math.max(newestEventS, window.endS() - 1);
+        if (window.endS() - 1 > newestEventS
+                && (window.sizeS() == settings.smallestS() || restated || mayHaveOtherBuild(window))) {
+            newestEventS = window.endS() - 1;
         }
+    }
+
+    private boolean mayHaveOtherBuild(Window window) {
+        return Objects.requireNonNull(parser.start()).history().eras().stream()
+                .map(Era::routing)
+                .anyMatch(routing -> routing.epochs().stream().anyMatch(epoch -> changes(epoch, window, routing)));
+    }
+
+    /** Whether the epoch began inside the window, or later replaced its rows before it had sealed. */
+    private boolean changes(Epoch epoch, Window window, Routing routing) {
+        if (epoch.effectiveFromS() < window.endS()) {
+            return epoch.effectiveFromS() > window.startS();
+        }
+        LedgerOrder order = epoch.order();
+        return order != null
+                && order.kind() == LedgerOrder.Kind.REPLACE
+                && !Sealing.covers(order.sealedS(), window, routing, settings);
     }
 
     /** An event with a later time has not counted here, nor in any earlier cluster. Only a proven backup can tell. */

@@ -29,6 +29,7 @@ import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
@@ -340,6 +341,33 @@ class RestoreTest {
         assertThat(inheritedThroughS(old, true)).isEqualTo(HOUR.endS() - 1);
     }
 
+    @Test
+    void aPatchAfterALargeWindowAddsNoEventsToIt() throws IOException {
+        Ledger old = withSealedHour();
+        give(old, LedgerOrder.fence("v1", old.timeline.timeS(), "v1-b2"));
+
+        assertThat(inheritedThroughS(old, true)).isEqualTo(MINUTE.endS() - 1);
+    }
+
+    @Test
+    void aRecomputeAfterALargeWindowMayAddEventsToItUnlessItHadSealed() throws IOException {
+        for (long heldAtS : List.of(SETTINGS.sealsAtS(HOUR), SETTINGS.sealsAtS(HOUR) - 1)) {
+            Ledger old = withSealedHour();
+            long nowS = old.timeline.timeS();
+            LedgerOrder hold = LedgerOrder.hold("v1", nowS, "v1-b2", null, null, null);
+            give(old, hold);
+            give(old, hold.replacement(old.timeline.timeS(), Map.of("v1", heldAtS)));
+
+            Window counted = heldAtS < SETTINGS.sealsAtS(HOUR) ? HOUR : MINUTE;
+            assertThat(inheritedThroughS(old, true)).isEqualTo(counted.endS() - 1);
+        }
+    }
+
+    private static void give(Ledger ledger, LedgerOrder order) throws IOException {
+        ledger.timeline = ledger.timeline.withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), null, order, SETTINGS);
+        ledger.runUntil(ledger.timeline.timeS() + 1);
+    }
+
     private long inheritedThroughS(Ledger old, boolean nothingLost) throws IOException {
         Ledger fresh = new Ledger(SETTINGS, true, "v2", old.state.timeS() + 60);
         assertThat(fresh.state.reads().inheritedThroughS()).isEmpty();
@@ -435,7 +463,7 @@ class RestoreTest {
         private void commit(long toS, List<Commit.Block> blocks) {
             long fromS = state.timeS();
             timeline = timeline.withTick(toS);
-            Commit commit = new Commit(lane, 0, fromS, toS, "build", 0, 0, true, blocks);
+            Commit commit = new Commit(lane, 0, fromS, toS, "v1-b2", 0, 0, true, blocks);
             state.apply(
                     new LedgerEntry(0, timeline.after(fromS, 0), List.of(commit), List.of(), List.of(), List.of(), null)
                             .encode());
