@@ -33,7 +33,7 @@ public final class CommitSender implements AutoCloseable {
     public CommitSender(RemoteLedger ledger, LastingFailures failures) {
         this.ledger = ledger;
         this.failures = failures;
-        forMending = new LogForMending(() -> ledger.adjustments().cut(), Loop::nowMs);
+        forMending = new LogForMending(ledger::summary, Loop::nowMs);
         loop.every(CommitLine.LOOK_EVERY_MS, () -> lines.values().forEach(CommitLine::refreshIfOld));
     }
 

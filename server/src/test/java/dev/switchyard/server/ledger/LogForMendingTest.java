@@ -3,8 +3,10 @@ package dev.switchyard.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.adjustment.Unfinished;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Settings;
@@ -21,8 +23,9 @@ class LogForMendingTest {
     private static final Window WINDOW = new Window(60, 1_800_000_000);
     private static final Map<String, BucketSet> V1 = Map.of("v1", BucketSet.ALL);
 
-    private final Queue<CompletableFuture<RemoteAdjustments.Cut>> questions = new ArrayDeque<>();
+    private final Queue<CompletableFuture<LedgerSummary>> questions = new ArrayDeque<>();
     private long nowMs;
+    private long candidateSealedS;
     private final LogForMending log = new LogForMending(this::ask, () -> nowMs);
     private Timeline timeline = Timeline.EMPTY.withEpoch(V1, Map.of(), SETTINGS).withTick(WINDOW.startS() + 5);
 
@@ -45,29 +48,64 @@ class LogForMendingTest {
         assertThat(questions).isEmpty();
     }
 
+    @Test
+    void theLogStaysFromAGuardsOldestUnsealedWindowHoweverLateItSeals() {
+        Window first = new Window(60, WINDOW.endS());
+        Window last = new Window(60, first.endS());
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", 0, List.of("m"));
+        timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), guard, null, SETTINGS);
+        assertThat(neededAfterS()).isEqualTo(first.startS() - 1);
+
+        timeline = timeline.withTick(last.startS() + 5);
+        sealThrough(SETTINGS.sealsAtS(first) - 1);
+        assertThat(neededAfterS()).isEqualTo(first.startS() - 1);
+        sealThrough(SETTINGS.sealsAtS(first));
+        assertThat(neededAfterS()).isEqualTo(last.startS() - 1);
+
+        timeline = timeline.withEpoch(V1, Map.of(), SETTINGS).withTick(last.endS() + 600);
+        sealThrough(SETTINGS.sealsAtS(last) - 1);
+        assertThat(neededAfterS()).as("the ramp has ended").isEqualTo(last.startS() - 1);
+
+        candidateSealedS = timeline.timeS();
+        answer(5, List.of(new StaleBackfills.Stale(5, last, BucketSet.ALL, "v2", "v2-b2", "v1")));
+        assertThat(neededAfterS())
+                .as("a repair that this node has not heard of")
+                .isEqualTo(last.startS() - 1);
+        answer(5, List.of());
+        assertThat(neededAfterS()).isEqualTo(Long.MAX_VALUE);
+        assertThat(questions).isEmpty();
+    }
+
+    private void sealThrough(long tickS) {
+        candidateSealedS = tickS;
+        answer(timeline.routing().newestNumber(), List.of());
+    }
+
     private long neededAfterS() {
         nowMs += 1_000;
         return log.neededAfterS(timeline, SETTINGS);
     }
 
-    private CompletableFuture<RemoteAdjustments.Cut> ask() {
+    private CompletableFuture<LedgerSummary> ask() {
         questions.add(new CompletableFuture<>());
         return questions.element();
     }
 
     private void answer(long epoch, List<StaleBackfills.Stale> stale) {
+        Sealing sealing =
+                new Sealing(Map.of("v1", timeline.timeS(), "v2", candidateSealedS), Map.of(), List.of(), List.of());
         questions
                 .remove()
-                .complete(new RemoteAdjustments.Cut(
-                        0,
-                        List.of(),
-                        List.of(),
-                        Map.of(),
-                        List.of(),
+                .complete(new LedgerSummary(
+                        timeline.timeS(),
                         epoch,
-                        new Unfinished(List.of(), stale),
                         List.of(),
                         List.of(),
-                        0));
+                        List.of(),
+                        sealing,
+                        stale,
+                        0,
+                        0,
+                        new LedgerSummary.Memory(0, 0, false)));
     }
 }
