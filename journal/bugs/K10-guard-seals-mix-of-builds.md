@@ -25,8 +25,9 @@ The simulator's checker does not see this race: it accepts a sealed window with 
 
 **Still open.** That case of a plain `patch` with too short a log is a known issue, which `repair_without_log_keeps_both_builds.py` shows. Three fixes were weighed, and none was built.
 Holding the window gains nothing: its events are gone, so only `waive` could free it, with the candidate's wrong rows. Refusing the patch would leave a stuck or wrong base
-in place until the guard ends, and a stuck base keeps the guard from ending. What is left to try is that a guard keeps the log from its oldest unsealed window, whatever the retention.
-That would take disk that an operator has said not to use, in every guarded ramp, so it needs a run under load.
+in place until the guard ends, and a stuck base keeps the guard from ending. The nodes now keep the log of a guard's unsealed windows (N-guard-repair-strands-backfills), but control still judges by
+the retention alone, so it orders no replay. What is left to try is to tell `Scope` and the simulator's logs. Control may count only on windows that are not yet due: its news of what has sealed
+can be older than a node's, which has then trimmed. So a window that a stuck base has kept from sealing needs more than that.
 
 **Rejected.** Having the base's recompute replace its guard rows at once. That would roll back a finished ramp between the two commands that fix a shared bug, and one version's
 hold would have to stop another's sealing.
