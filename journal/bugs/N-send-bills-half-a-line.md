@@ -12,6 +12,8 @@ A second try doubted every end of an object that spans lines. A tester of the fi
 
 A third try looked for the next member's name anywhere in the event's text, and ended the doubt with the line inside an array. A tester of clients, a model, had the half billed again for a meter named `data`, and for an array of wrapped events. Now the names of both sides' own members are compared, as the JSON parser reads them. On a pipe, an event that has its data is sent at the end of its line, as the same tester showed that one with a comma after it otherwise waited until it was too late, so a brace just before a wrapped extension can go unnoticed there until the next line is refused.
 
-**Cost.** In a live pipe an event is sent at the end of its line, and no longer at its last brace. One that has no data and a comma after it waits for the next line.
+A tester of that fix, a model, found three more wrapped layouts that billed the half: a value on the line after its name, `}}` in the first column, and commas first. Those are refused now, the last only in a file. A line that closes two braces is the next event's end, and spoils nothing.
+
+**Cost.** On a pipe, an event that opens with a brace alone and ends otherwise waits for the next line. In a live pipe an event is sent at the end of its line, and no longer at its last brace. One that has no data and a comma after it waits for the next line.
 
 **Test.** `EventFileTest.whatStandsBeforeAStrayBraceIsNoEvent`, `onlyAPipeGivesUpAnArraysEventBeforeItsNextLine` and `anotherLineOrElementNeverSpoilsAnEvent`.

@@ -72,6 +72,9 @@ final class EventSplitter {
     /** If only a comma, as in any array, has prolonged the doubt: that comma's line. */
     private long commaLine = NONE;
 
+    /** Whether only blanks have followed an object, and it can wait to see if its next line begins with a comma. */
+    private boolean commaMayFollow;
+
     private record Restart(long offsetInPiece, long line, long column, long indent) {}
 
     /** @param mayPause whether the next line can be so long in coming that an event should not wait for it */
@@ -93,7 +96,7 @@ final class EventSplitter {
             doubtThroughLine = NONE;
         }
         List<Piece> taken = takePieces();
-        if (isEndInDoubt()) {
+        if (isEndInDoubt() || commaMayFollow) {
             pieces.add(taken.remove(taken.size() - 1));
         }
         return taken;
@@ -198,12 +201,13 @@ final class EventSplitter {
     private void between(byte b) {
         if (b == '}') {
             refuseIfEndedEarly();
-        } else if (b == ',' && isEndInDoubt() && doubtThroughLine < Long.MAX_VALUE) {
+        } else if (b == ',' && (isEndInDoubt() || commaMayFollow) && doubtThroughLine < Long.MAX_VALUE) {
             doubtThroughLine = Long.MAX_VALUE;
             commaLine = line;
         } else if (b != ',' && b != '"') {
             doubtThroughLine = NONE;
         }
+        commaMayFollow = false;
         if (b == '[') {
             openArrays++;
         } else if (b == ']' && openArrays > 0) {
@@ -250,9 +254,8 @@ final class EventSplitter {
             depth++;
         } else if (b == '}' && --depth == 0) {
             endPiece(at + 1);
-            if (!atLineStart || indent > pieceIndent) {
-                doubtThroughLine = opensAlone ? Long.MAX_VALUE : line;
-            }
+            doubtThroughLine = opensAlone && (!atLineStart || indent > pieceIndent) ? Long.MAX_VALUE : line;
+            commaMayFollow = !mayPause;
         } else if (b == '[') {
             listsInPiece++;
         } else if (b == ']') {

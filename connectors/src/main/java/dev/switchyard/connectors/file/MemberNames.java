@@ -1,5 +1,7 @@
 package dev.switchyard.connectors.file;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JsonParser;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
@@ -11,16 +13,24 @@ import java.util.Set;
 final class MemberNames {
     private MemberNames() {}
 
+    /** None if another closing brace follows the object, which then lies inside another. */
     static Set<String> of(Bytes object) {
         Set<String> names = new HashSet<>();
-        try (JsonParser parser = Json.MAPPER.createParser(object.array(), object.offset(), object.length())) {
+        byte[] text = object.copy();
+        try (JsonParser parser = Json.MAPPER.createParser(text)) {
             parser.nextToken();
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 names.add(name);
                 parser.nextToken();
                 parser.skipChildren();
             }
-            return names;
+            int end = (int) parser.currentLocation().getByteOffset();
+            return new String(text, ISO_8859_1)
+                            .substring(Math.max(0, end))
+                            .strip()
+                            .startsWith("}")
+                    ? Set.of()
+                    : names;
         } catch (IOException brokenOrCut) {
             return names;
         }
@@ -28,9 +38,7 @@ final class MemberNames {
 
     /** @param members text that lacks the object's opening brace */
     static Set<String> ofRest(Bytes members) {
-        byte[] object = new byte[1 + members.length()];
-        object[0] = '{';
-        System.arraycopy(members.array(), members.offset(), object, 1, members.length());
-        return of(Bytes.of(object));
+        // The parser gives no name until its value has begun.
+        return of(Bytes.of(("{" + new String(members.copy(), ISO_8859_1) + " 0").getBytes(ISO_8859_1)));
     }
 }

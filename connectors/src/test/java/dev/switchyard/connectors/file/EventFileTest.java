@@ -94,6 +94,8 @@ class EventFileTest {
     @ValueSource(
             strings = {
                 "{'id':'1'},'data':{'value':500}}",
+                "{'id':'1'},'data':\n  {'value':500}}",
+                "{'id':'1','data':{\n  'unit':'s'},\n  'value':500\n}}",
                 "{'id':'1','type':'data','tags':{'data':1}},'data':{'value':500}}",
                 "{'id':'1'},\n  'data':{'value':500}}",
                 "{'id':'1','data':{'unit':'s'},'value':500}}",
@@ -132,12 +134,17 @@ class EventFileTest {
         try (EventFile events = new EventFile(trickle(Files.readAllBytes(file)), file)) {
             assertThat(read(events)).startsWith("1 the event has a } too many");
         }
+        Files.writeString(file, "{ \"id\":\"1\"}\n, \"data\":{}\n}");
+        try (EventFile events = new EventFile(trickle(Files.readAllBytes(file)), file)) {
+            assertThat(read(events)).startsWith("1 the event has a } too many");
+        }
     }
 
     @Test
     void anotherLineOrElementNeverSpoilsAnEvent() throws IOException {
         for (String array : List.of("", "[")) {
-            for (String beheaded : List.of("\"trace\":\"1\",\"id\":\"2\"}", "\":\"2\",\"time\":\"now\"}")) {
+            for (String beheaded :
+                    List.of("\"value\":1}},", "\"trace\":\"1\",\"id\":\"2\"}", "\":\"2\",\"time\":\"now\"}")) {
                 assertThat(split(array + EVENT + ",\n" + beheaded)).startsWith("1 " + EVENT);
             }
         }
