@@ -6,6 +6,6 @@
 
 **Cause.** [The earlier fix](N-renewal-makes-new-authority.md) compared only the old `ca.pem` with the new one.
 
-**Fix.** A running node also keeps its certificate unless an authority of `ca.pem` has signed the new chain.
+**Fix.** A running node also keeps its certificate unless the JDK's trust manager accepts the new chain under `ca.pem`, for a server and for a client. A first try asked only whether any link was signed by an authority. A tester of the fix, a model, had a leaf taken up beside the wrong intermediate.
 
-**Test.** `RenewalTest.aRunningNodeKeepsItsCertificateIfTheNewOneIsOfAnotherAuthority`.
+**Test.** `RenewalTest.aRunningNodeKeepsItsCertificateIfTheNewOneIsOfAnotherAuthority` and `aRunningNodeKeepsItsCertificateIfTheNewChainHasAGap`.

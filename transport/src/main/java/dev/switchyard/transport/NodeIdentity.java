@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -16,6 +16,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /** A node's key and its chain of certificates. */
 record NodeIdentity(PrivateKey key, List<X509Certificate> chain) {
@@ -40,17 +42,18 @@ record NodeIdentity(PrivateKey key, List<X509Certificate> chain) {
         }
     }
 
-    boolean isSignedByOneOf(List<PublicKey> authorities) {
-        return chain.stream().anyMatch(link -> authorities.stream().anyMatch(authority -> isSigned(link, authority)));
-    }
-
-    private static boolean isSigned(X509Certificate certificate, PublicKey by) {
-        try {
-            certificate.verify(by);
-            return true;
-        } catch (GeneralSecurityException e) {
-            return false;
+    /** As a peer would check it, in both roles. */
+    void checkTrustedBy(List<X509Certificate> authorities) throws GeneralSecurityException, IOException {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        for (X509Certificate authority : authorities) {
+            store.setCertificateEntry("authority " + store.size(), authority);
         }
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(store);
+        X509TrustManager peer = (X509TrustManager) factory.getTrustManagers()[0];
+        peer.checkServerTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
+        peer.checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
     }
 
     static List<X509Certificate> certificates(Path file) throws GeneralSecurityException {

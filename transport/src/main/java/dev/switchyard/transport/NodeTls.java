@@ -37,7 +37,6 @@ public final class NodeTls {
             SslContext mutualServer,
             SslContext mutualClient,
             Instant expires,
-            NodeIdentity own,
             List<PublicKey> authorities) {}
 
     /** @param host the node's own, which each certificate must be for */
@@ -45,7 +44,7 @@ public final class NodeTls {
         this.host = host;
         this.folder = folder;
         seen = contents();
-        loaded = load();
+        loaded = load(false);
     }
 
     /** For a port that takes any client. */
@@ -78,10 +77,9 @@ public final class NodeTls {
         seen = now;
         early = false;
         try {
-            Loaded next = load();
+            Loaded next = load(true);
             // Connections that are open would hide that no peer can make a new one.
-            if (Collections.disjoint(next.authorities(), loaded.authorities())
-                    || !next.own().isSignedByOneOf(next.authorities())) {
+            if (Collections.disjoint(next.authorities(), loaded.authorities())) {
                 throw new IOException(
                         "the files in " + folder + " are of another authority, which needs a restart of all nodes");
             }
@@ -107,7 +105,8 @@ public final class NodeTls {
         return contents;
     }
 
-    private Loaded load() throws IOException {
+    /** @param renewal whether it would replace one that works, and so must be shown to work too */
+    private Loaded load(boolean renewal) throws IOException {
         try {
             NodeIdentity own = NodeIdentity.read(folder);
             own.checkPair();
@@ -116,6 +115,9 @@ public final class NodeTls {
                 throw new GeneralSecurityException("it " + mismatch);
             }
             List<X509Certificate> authorities = NodeIdentity.certificates(folder.resolve("ca.pem"));
+            if (renewal) {
+                own.checkTrustedBy(authorities);
+            }
             Instant authorityEnds = authorities.stream()
                     .map(authority -> authority.getNotAfter().toInstant())
                     .max(Comparator.naturalOrder())
@@ -127,7 +129,6 @@ public final class NodeTls {
                     files.mutualServer(),
                     files.mutualClient(),
                     ends.isBefore(authorityEnds) ? ends : authorityEnds,
-                    own,
                     authorities.stream().map(X509Certificate::getPublicKey).toList());
         } catch (GeneralSecurityException | IOException | RuntimeException e) {
             throw new IOException("cannot use the certificate in " + folder + ": " + e.getMessage(), e);

@@ -89,6 +89,27 @@ class RenewalTest {
     }
 
     @Test
+    void aRunningNodeKeepsItsCertificateIfTheNewChainHasAGap() throws IOException {
+        Certificates own = new Certificates(folder.resolve("own"));
+        own.issue("a", List.of("10.0.0.1"), Duration.ofDays(1));
+        NodeTls tls = new NodeTls(own.folderOf("a"), "10.0.0.1");
+        Instant first = tls.expires();
+
+        Certificates other = new Certificates(folder.resolve("other"));
+        other.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
+        Files.writeString(
+                own.folderOf("a").resolve("node.pem"),
+                Files.readString(other.folderOf("a").resolve("node.pem")) + Files.readString(own.caFile()));
+        Files.copy(
+                other.folderOf("a").resolve("node.key"),
+                own.folderOf("a").resolve("node.key"),
+                StandardCopyOption.REPLACE_EXISTING);
+        tls.refresh();
+
+        assertThat(tls.expires()).isEqualTo(first);
+    }
+
+    @Test
     void anAuthorityThatIsIssuedAgainWithItsKeyIsTheSame() throws Exception {
         Certificates certificates = new Certificates(folder);
         certificates.issue("a", List.of("10.0.0.1"), Duration.ofDays(1));
