@@ -95,24 +95,34 @@ class AdjustmentBookTest {
 
     @Test
     void aRunOrAnAbandonThatWasSentEarlierDoesNotUndoALaterRun() {
-        take(List.of(RestateOrder.dated(RestateRuns.beginning(1, HOUR, "v2", "v2-b0", false), 200)));
+        // It begins at 100, through a node whose own time is old.
+        take(List.of(RestateOrder.dated(RestateRuns.beginning(1, HOUR, "v2", "v2-b0", false), 90)));
         take(1, List.of(RestatedSpans.beginningAPiece(HOUR.startS(), HOUR.endS())));
         AdjustmentSlice abandon = RestatedSpans.finishing(HOUR.startS(), HOUR.endS());
 
         take(List.of(
-                RestateOrder.dated(abandon, 199),
+                RestateOrder.dated(abandon, 99),
                 RestateRuns.ending(1),
-                RestateOrder.dated(RestateRuns.beginning(2, HOUR, "v3", "v3-b0", false), 199),
-                RestateOrder.dated(RestateRuns.beginning(3, HOUR, "v2", "v2-b0", false), 199),
-                RestateOrder.dated(RestateRuns.beginning(4, new Window(3600, 0), "v3", "v3-b0", false), 199)));
+                RestateOrder.dated(RestateRuns.beginning(2, HOUR, "v3", "v3-b0", false), 99),
+                RestateOrder.dated(RestateRuns.beginning(3, HOUR, "v2", "v2-b0", false), 99),
+                RestateOrder.dated(RestateRuns.beginning(4, new Window(3600, 0), "v3", "v3-b0", false), 99)));
         assertThat(new RestateRuns(store).all()).extracting(RestateRuns.Run::id).containsExactly(3L, 4L);
         assertThat(Unfinished.in(store).any()).isTrue();
 
         take(List.of(
-                RestateOrder.dated(abandon, 200),
-                RestateOrder.dated(RestateRuns.beginning(5, HOUR, "v3", "v3-b0", false), 200)));
+                RestateOrder.dated(abandon, 100),
+                RestateOrder.dated(RestateRuns.beginning(5, HOUR, "v3", "v3-b0", false), 100)));
         assertThat(new RestateRuns(store).all()).extracting(RestateRuns.Run::id).containsExactly(4L, 5L);
         assertThat(Unfinished.in(store).any()).isFalse();
+    }
+
+    @Test
+    void aRunThatWasSentEarlierDoesNotFollowAnAbandon() {
+        take(List.of(
+                RestateOrder.dated(RestatedSpans.finishing(HOUR.startS(), HOUR.endS()), 100),
+                RestateOrder.dated(RestateRuns.beginning(1, HOUR, "v2", "v2-b0", false), 99)));
+
+        assertThat(new RestateRuns(store).all()).isEmpty();
     }
 
     @Test

@@ -22,7 +22,7 @@ public final class AdjustmentBook {
     /** @param leastPosition new positions lie above it */
     public void take(AdjustmentSlice slice, long timeS, long leastPosition) {
         AdjustmentSlice.Basis basis = slice.basis();
-        if (!new RestateOrder(store).admits(slice)
+        if (!new RestateOrder(store).admits(slice, timeS)
                 || new RestateRuns(store).take(slice)
                 || new RestatedSpans(store).take(slice, newest)
                 || new Restaters(store).take(basis)

@@ -2,14 +2,14 @@ package dev.switchyard.core.adjustment;
 
 import java.util.List;
 
-/** Keeps a restatement or an abandon that was held up on its way from landing after a later restatement of its windows. */
+/** Keeps a restatement or an abandon that was held up on its way from landing after a later one of its windows. */
 public record RestateOrder(SortedStore store) {
     private static final int MOST_KEPT = 256;
 
-    /** @param sentS a log time from no later than its sending */
-    public record Begun(long fromS, long untilS, String build, long sentS) {}
+    /** @param build empty for an abandon */
+    public record Begun(long fromS, long untilS, String build, long atS) {}
 
-    /** For the mark that begins an operator's run, or that abandons a span. Such a mark has no other use for that field. */
+    /** Gives it a log time from no later than its sending. For the mark that begins an operator's run, or that abandons a span. Such a mark has no other use for that field. */
     public static AdjustmentSlice dated(AdjustmentSlice mark, long sentS) {
         AdjustmentSlice.Basis basis = mark.basis();
         return AdjustmentSlice.empty(new AdjustmentSlice.Basis(
@@ -17,8 +17,8 @@ public record RestateOrder(SortedStore store) {
                 .ofRun(mark.run());
     }
 
-    /** Notes a run that may begin. */
-    boolean admits(AdjustmentSlice slice) {
+    /** Notes each dated mark that it admits. */
+    boolean admits(AdjustmentSlice slice, long timeS) {
         AdjustmentSlice.Basis basis = slice.basis();
         boolean begins = basis.partition() == RestateRuns.BEGINS;
         long sentS = basis.restatements();
@@ -28,18 +28,16 @@ public record RestateOrder(SortedStore store) {
         String build = begins ? basis.builds().values().iterator().next() : "";
         List<Begun> earlier = list().all();
         if (earlier.stream()
-                .anyMatch(each -> each.sentS > sentS
+                .anyMatch(each -> each.atS > sentS
                         && each.fromS < basis.through()
                         && basis.from() < each.untilS
                         && !each.build.equals(build))) {
             return false;
         }
-        if (begins) {
-            if (earlier.size() >= MOST_KEPT) {
-                list().removeIf(earlier.get(0)::equals);
-            }
-            list().add(new Begun(basis.from(), basis.through(), build, sentS));
+        if (earlier.size() >= MOST_KEPT) {
+            list().removeIf(earlier.get(0)::equals);
         }
+        list().add(new Begun(basis.from(), basis.through(), build, timeS));
         return true;
     }
 

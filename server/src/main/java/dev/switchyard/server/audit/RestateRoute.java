@@ -88,15 +88,13 @@ public final class RestateRoute implements AutoCloseable {
                 });
     }
 
-    /** Never 0, which means undated. Nor in the future, which would bar every later restatement. */
+    /** Never 0, which means undated. */
     private long sentS(Request request) {
         return Math.max(
                 1,
                 request.optional("log_time") == null
                         ? seenLogTimeS.getAsLong()
-                        : Math.min(
-                                request.time("log_time").getEpochSecond(),
-                                node.link().timeline().timeS()));
+                        : request.time("log_time").getEpochSecond());
     }
 
     private CompletableFuture<Response> post(Request request) {
