@@ -8,6 +8,8 @@
 
 **Fix.** Every `rollback` and `ramp pause` that control decides overtakes the earlier commands about versions and ramps, even if it is refused.
 
+A first try applied that to every entry since the upgrade. A tester of the fix, a model, replayed a log from before it: the revision moved on, and the next confirmed command was dropped. So each entry now says which rule it follows.
+
 **Cost.** A command that races with a refused one may get 409, and must be run again.
 
-**Test.** `PrecedenceTest.aStepDoesNotLandAfterAStopThatWasRefusedBecauseOfAnEarlierRamp`.
+**Test.** `PrecedenceTest.aStepDoesNotLandAfterAStopThatWasRefusedBecauseOfAnEarlierRamp`, and `OlderEntriesTest.anOlderRefusedPauseLeavesTheRevisionThatTheNextEntryNames`.

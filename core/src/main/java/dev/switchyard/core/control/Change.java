@@ -55,6 +55,7 @@ public sealed interface Change {
      * @param sealedS which windows were sealed a moment ago; null if the ledger does not answer, or it does not matter
      * @param guards false in entries up to release 0.2, whose plans held no window from sealing
      * @param recomputing whether the ledger had yet to finish a recompute of the command's version
+     * @param refusalHolds false in older entries, where a refused stop overtook other commands only before the first ramp
      */
     record Order(
             Request request,
@@ -63,7 +64,8 @@ public sealed interface Change {
             @Nullable String objection,
             @Nullable Map<String, Long> sealedS,
             boolean guards,
-            boolean recomputing)
+            boolean recomputing,
+            boolean refusalHolds)
             implements Change {}
 
     /**

@@ -310,7 +310,10 @@ public final class ControlState {
         }
         remember(request.id(), outcome);
         // One that finds nothing to stop must hold too, against a first step that is still on its way.
-        boolean holds = outcome.succeeded() || Precedence.stopsRamp(request.command());
+        boolean holds = outcome.succeeded()
+                || (order.refusalHolds()
+                        ? Precedence.stopsRamp(request.command())
+                        : request.command() instanceof Command.Rollback && config.ramp() == null);
         if (upgraded && Precedence.subject(request.command()) != null && holds) {
             config = config.revision() == order.revision() ? config.revised() : config;
             precedence = precedence.after(request.command(), config.revision());

@@ -51,7 +51,7 @@ class OlderEntriesTest {
 
     private Outcome order(Command command, boolean guards) {
         Request request = new Request("r" + ++requests, "ana", command);
-        state.apply(new Change.Order(request, revision(), BucketSet.ALL, null, Map.of(), guards, false));
+        state.apply(new Change.Order(request, revision(), BucketSet.ALL, null, Map.of(), guards, false, false));
         return state.answer(request.id());
     }
 
@@ -66,6 +66,16 @@ class OlderEntriesTest {
     private Outcome retireTheBase() {
         order(Command.RampSet.of("v2", 99.99, Command.By.BUCKETS), true);
         return order(new Command.Retire("v1"), true);
+    }
+
+    @Test
+    void anOlderRefusedPauseLeavesTheRevisionThatTheNextEntryNames() {
+        state.apply(new Change.Upgrade());
+        long before = revision();
+
+        assertThat(order(new Command.Pause(), true).succeeded()).isFalse();
+
+        assertThat(revision()).isEqualTo(before);
     }
 
     @Test

@@ -413,7 +413,7 @@ public final class ControlLeader {
         }
         String held = request.command() instanceof Command.Waive waive ? waive.version() : recomputed;
         boolean recomputing = seen != null && held != null && isRecomputing(held);
-        return new Change.Order(request, state.config.revision(), buckets, objection, sealedS, true, recomputing);
+        return new Change.Order(request, state.config.revision(), buckets, objection, sealedS, true, recomputing, true);
     }
 
     private @Nullable String recomputedBy(Command command) {
