@@ -57,11 +57,14 @@ final class RecomputeRules {
             LedgerOrder last = recomputes().lastOrder(terms.candidate());
             if (!terms.base().equals(base)
                     || last == null
-                    || !last.repairsOnly()
                     || !recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
                 continue;
             }
             boolean held = last.kind() == LedgerOrder.Kind.HOLD;
+            if (!last.repairsOnly()) {
+                holdAfterOwnRecompute(terms, last, sealedS);
+                continue;
+            }
             // A repair from this base begins again for all of its guards. One from another base cannot take these in.
             boolean ended = !held && sealedS.getOrDefault(terms.candidate(), 0L) > last.atS();
             Refusal.unless(
@@ -71,6 +74,18 @@ final class RecomputeRules {
             if (!held) {
                 repairOnly(terms, sealedS);
             }
+        }
+    }
+
+    /** The candidate's own recompute replaces the copies, unless its build fails to load. Then they would be free to seal. */
+    private void holdAfterOwnRecompute(GuardTerms terms, LedgerOrder last, Map<String, Long> sealedS) {
+        if (last.kind() == LedgerOrder.Kind.RELEASE) {
+            repairOnly(terms, sealedS);
+        } else if (last.kind() == LedgerOrder.Kind.HOLD) {
+            Refusal.unless(
+                    VersionRules.deployed(state.config, terms.candidate()).trial() == null,
+                    "%s's new build is loading, and its windows have %s's rows; try again once that is done"
+                            .formatted(terms.candidate(), terms.base()));
         }
     }
 

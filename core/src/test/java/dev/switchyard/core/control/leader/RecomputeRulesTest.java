@@ -179,6 +179,24 @@ class RecomputeRulesTest {
         rig.done(patch("10", true));
     }
 
+    @Test
+    void aBaseWithCopiedRowsIsNotRecomputedWhileTheCandidatesOwnRecomputeMayYetBeGivenUp() {
+        rampAndRollBack();
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "10"), null));
+        repair(known().guards().get(0));
+        rig.run(2);
+        rig.worker = (node, ok) -> new WorkerReport(
+                ok.lane(), ok.build(), !ok.lane().version().matches("v2.*trial"), null, 0, List.of(), 0);
+        rig.send(new Command.Patch("v2", null, Map.of("scale", "3"), null, true));
+        rig.run(1);
+
+        assertThat(rig.refused(patch("10", true))).contains("v2's new build is loading");
+        failTrialsOn(".*");
+        rig.runUntil(() -> known().hold("v2") == null);
+        rig.send(patch("10", true));
+        assertThat(known().hold("v2")).as("in the patch's own entry").isNotNull();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aGuardsRowsStandInForTheLogOnlyIfItAllowsNoDifference(boolean exact) {

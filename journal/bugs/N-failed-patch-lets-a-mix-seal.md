@@ -1,0 +1,17 @@
+# A candidate's failed patch let a mix of the base's builds seal
+
+**Found by** a tester of guards, a model.
+
+**How it showed.** A window had copies of the base's rows. The base got `patch --recompute` while the candidate's own `patch --recompute` was loading. That build failed, and the window sealed 11, where the builds give 2 or 20.
+
+**Cause.** The base's patch left the window to the candidate's hold. The failure released that hold, and the window sealed before the leader began a new repair.
+
+**Fix.** The base's `patch --recompute` is refused while that build loads. After the failure, it holds the windows in its own entry.
+
+**Rejected.** Beginning the repair in the entry that refuses the build. That entry does not say which windows have sealed, so the replay would have no start.
+
+**Left.** A plain `patch` of the base is never refused. In the same race the window may seal with rows of both its builds, as the base's own windows do.
+
+**Cost.** That refusal, which lasts until the candidate's build has loaded or failed.
+
+**Test.** `RecomputeRulesTest.aBaseWithCopiedRowsIsNotRecomputedWhileTheCandidatesOwnRecomputeMayYetBeGivenUp`.
