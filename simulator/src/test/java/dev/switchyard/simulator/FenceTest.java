@@ -133,12 +133,13 @@ class FenceTest {
         StaleBackfills.Stale repaired = new StaleBackfills.Stale(2, guarded, BucketSet.ALL, "v2", null, "v1");
         StaleBackfills.Stale rolledBack = new StaleBackfills.Stale(2, guarded, BucketSet.ALL, "v2", "v2-b1", "v1");
 
-        assertThat(mendersOf(repaired, "v1-b3", "v2-b2")).containsOnly("v1");
+        assertThat(sharesOf(repaired, "v1-b3", "v2-b2")).containsExactly("v1[old]", "v2[new]");
         assertThat(mendersOf(rolledBack, "v1-b3", "v2-b2")).containsOnly("v1");
-        assertThat(mendersOf(repaired, "v2-b2")).containsOnly("v1");
+        assertThat(sharesOf(repaired, "v2-b2")).containsExactly("v1[old]", "v2[new]");
+        assertThat(sharesOf(repaired, "v1-b3")).containsExactly("v1[old]", "v1[new]");
         assertThat(menderOf(rolledBack, "v2-b2")).isEqualTo("v1");
         order(LedgerOrder.of(LedgerOrder.Kind.WAIVE, "v2", timeline.timeS()));
-        assertThat(mendersOf(repaired, "v1-b3", "v2-b2")).containsOnly("v1");
+        assertThat(sharesOf(repaired, "v1-b3", "v2-b2")).containsExactly("v1[old]", "v2[new]");
         assertThat(mendersOf(rolledBack, "v1-b3", "v2-b2")).containsOnly("v1");
     }
 
@@ -148,6 +149,12 @@ class FenceTest {
 
     private Stream<String> mendersOf(StaleBackfills.Stale stale, String... builds) {
         return stale.menders(deployed(builds), timeline.routing()).stream().map(StaleBackfills.Share::version);
+    }
+
+    private Stream<String> sharesOf(StaleBackfills.Stale stale, String... builds) {
+        return stale.menders(deployed(builds), timeline.routing()).stream()
+                .map(share -> share.version()
+                        + Stream.of("old", "new").filter(share.meters()).toList());
     }
 
     private String menderOf(StaleBackfills.Stale stale, String... builds) {

@@ -24,7 +24,7 @@ class GuardingTest {
     private final Script script = new Script(2);
 
     /** The plan ends at 11:02, so the guard has the hour from 11:00, and none of its later minutes. */
-    private void completePlan(double tolerancePercent) {
+    private void completePlan(double tolerancePercent, String... expectDiff) {
         script.order(new Command.Deploy("v2", null, Map.of("surcharge_on", "rare")));
         script.until(3250);
         script.order(new Command.RampStart(
@@ -34,7 +34,7 @@ class GuardingTest {
                 Command.By.BUCKETS,
                 false,
                 tolerancePercent,
-                List.of(),
+                List.of(expectDiff),
                 List.of(),
                 List.of()));
         for (long second = 3310; second < 3850; second += 60) {
@@ -160,6 +160,25 @@ class GuardingTest {
         sendAt(5400, "calls", "e");
 
         assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 4010");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 2"})
+    void anOldGuardsRepairLeavesTheCandidateTheMetersThatMayDiffer(boolean basePatched, int guardedSum) {
+        completePlan(0, script.event(0, 1).identity().meter());
+        script.until(3900);
+        script.order(new Command.Rollback());
+        script.order(new Command.Patch("v2", null, Map.of("scale", "10"), null, true));
+        sendAt(4500, "guarded", "differs");
+        script.until(4600);
+        if (basePatched) {
+            script.order(new Command.Patch("v1", null, Map.of("scale", "2"), null, true));
+        }
+        script.until(5400);
+        script.accept(5400, 1);
+
+        assertThat(sealedHour().split(", "))
+                .containsExactlyInAnyOrder("v2 counts 5 and sums 4010", "v2 counts 1 and sums " + guardedSum);
     }
 
     /** The minute is due to seal while the first guard's hour is replayed. */

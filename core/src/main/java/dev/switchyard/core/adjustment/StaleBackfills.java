@@ -52,13 +52,17 @@ public record StaleBackfills(SortedStore store) {
          */
         public List<Share> menders(Map<String, Build> deployed, Routing routing) {
             String own = mender(deployed, routing);
-            GuardTerms guard = routing.guardOf(window.startS());
+            // A repair that left the version its build left it the meters that may differ, whatever was waived since.
+            boolean keptOwn = build == null && deployed.containsKey(version);
+            GuardTerms guard = keptOwn ? routing.at(window.startS()).guard() : routing.guardOf(window.startS());
             if (guard == null || !guard.candidate().equals(version)) {
                 return List.of(new Share(own, meter -> true));
             }
             Predicate<String> exempt = guard.expectDiff()::contains;
             Share base = new Share(guard.base(), exempt.negate());
-            return guard.expectDiff().isEmpty() ? List.of(base) : List.of(base, new Share(own, exempt));
+            return guard.expectDiff().isEmpty()
+                    ? List.of(base)
+                    : List.of(base, new Share(keptOwn ? version : own, exempt));
         }
 
         /** A version with the recompute's code if there still is one, and else the one that a new backfill would go to. */

@@ -8,9 +8,12 @@ import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.ledger.table.SpillTable;
 import dev.switchyard.core.rows.RowDigest;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.spill.RunSet;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
@@ -18,6 +21,7 @@ import dev.switchyard.protocol.Window;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -193,15 +197,37 @@ final class GuardedWindow {
         return known.breach;
     }
 
-    /** All that the base has committed so far and that is folded. */
-    RunSet baseRows() {
-        return base.rows();
+    /**
+     * Gives the candidate the base's rows through the order's tick, as {@link #replaced} does, and returns its new rows. A
+     * candidate that keeps its build also keeps the meters that may differ, since nothing would repair what it adds to them.
+     *
+     * @param replayed the base's rows as its present build computes them; null if the folded ones are
+     */
+    SpillTable repair(LedgerOrder order, @Nullable SpillTable replayed) {
+        boolean keepsOwn = order.repairsOnly() && !terms.expectDiff().isEmpty();
+        Predicate<String> exempt = terms.expectDiff()::contains;
+        SpillTable own = keepsOwn ? copyOf(Objects.requireNonNullElse(candidate, base), exempt) : null;
+        if (replayed != null) {
+            base.discard();
+            base = replayed;
+        }
+        if (own == null) {
+            SpillTable rows = space.copyOf(base.rows());
+            replaced(order.atS(), null);
+            return rows;
+        }
+        own.takeAll(copyOf(base, exempt.negate()));
+        replaced(order.atS(), own.rows());
+        return own;
     }
 
-    /** Takes the base's folded rows as its present build computes them. {@link #replaced} must follow. */
-    void rebase(SpillTable rows) {
-        base.discard();
-        base = rows;
+    private SpillTable copyOf(SpillTable table, Predicate<String> meters) {
+        SpillTable copy = space.shadowTable();
+        table.rows()
+                .pages(BucketSet.ALL)
+                .forEach(page ->
+                        copy.add(Share.all(RowReader.rowsWhere(row -> meters.test(row.meter()), page.rows()))));
+        return copy;
     }
 
     /**

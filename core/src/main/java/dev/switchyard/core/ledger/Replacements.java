@@ -250,11 +250,8 @@ final class Replacements {
         }
         SpillTable rows;
         if (guard != null && order.follows(guard.terms)) {
-            if (order.outdatesGuardAt(window.startS()) && replacement.replays(window)) {
-                guard.rebase(replacement.takeReplayed(window));
-            }
-            rows = space.copyOf(guard.baseRows());
-            guard.replaced(order.atS(), null);
+            boolean outdated = order.outdatesGuardAt(window.startS()) && replacement.replays(window);
+            rows = guard.repair(order, outdated ? replacement.takeReplayed(window) : null);
         } else if (replacement.replays(window) && !order.repairsOnly()) {
             rows = replacement.takeReplayed(window);
             if (guard != null && guarded.isCleared(guard) && !guard.allows(rows.rows())) {

@@ -50,7 +50,9 @@ final class FinalIsExact {
         for (Total total : totals) {
             Expected.Sum sum = right.remove(Expected.Series.of(total.row()));
             Violation.unless(
-                    Expected.Sum.of(total.row()).equals(sum) || !known.containsKey(total.owner()),
+                    Expected.Sum.of(total.row()).equals(sum)
+                            || !known.containsKey(total.owner())
+                            || isMixed(total, header, epoch),
                     "%s should be %s in %s",
                     total,
                     sum,
@@ -59,13 +61,29 @@ final class FinalIsExact {
         Violation.unless(right.isEmpty(), "%s are missing from %s", right, header);
     }
 
+    /** Whether a repair has left the row to a candidate whose own builds' rows may be mixed in no fixed measure. */
+    private boolean isMixed(Total total, WindowHeader header, Epoch epoch) {
+        Recompute repair = lastRepair(total.owner(), header, epoch);
+        return repair != null
+                && repairs.keptBy(repair, header.window())
+                        .contains(Expected.Series.of(total.row()).meter())
+                && decisions.builds.of(total.owner(), header, epoch) == null;
+    }
+
+    private @Nullable Recompute lastRepair(String owner, WindowHeader header, Epoch epoch) {
+        List<Recompute> repaired = decisions.builds.sinceRepair(header, epoch);
+        return !repaired.isEmpty() && repaired.get(0).order.version().equals(owner)
+                ? repaired.get(repaired.size() - 1)
+                : null;
+    }
+
     /** Null if they may be mixed in no fixed measure. */
     private @Nullable Map<Expected.Series, Expected.Sum> rowsOf(String owner, WindowHeader header, Epoch epoch) {
-        List<Recompute> repaired = decisions.builds.sinceRepair(header, epoch);
-        if (!repaired.isEmpty() && repaired.get(0).order.version().equals(owner)) {
-            return repairs.rowsAfter(repaired.get(repaired.size() - 1), header.window(), header.asOfS());
-        }
+        Recompute repair = lastRepair(owner, header, epoch);
         Map<String, String> job = decisions.builds.of(owner, header, epoch);
+        if (repair != null) {
+            return repairs.rowsAfter(repair, header.window(), header.asOfS(), job);
+        }
         return job == null
                 ? null
                 : expected.rowsByEvent(header.window(), header.asOfS(), epoch.buckets(Lane.owner(owner)), any -> job);
