@@ -7,6 +7,7 @@
 **Cause.** The base's patch left the window to the candidate's hold. The failure released that hold, and the window sealed before the leader began a new repair.
 
 **Fix.** The base's `patch --recompute` is refused while that build loads. After the failure, it holds the windows in its own entry.
+Reading found one more way: a failed patch of the candidate to the base's code made control forget the copies for good. Now they count until an order replaces them.
 
 **Rejected.** Beginning the repair in the entry that refuses the build. That entry does not say which windows have sealed, so the replay would have no start.
 

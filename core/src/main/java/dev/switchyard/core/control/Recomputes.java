@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the timeline says of guards and recomputes. Control keeps no other account of them. */
@@ -119,8 +120,11 @@ public record Recomputes(Timeline timeline, Settings settings) {
         JobVersion base = config.version(terms.base());
         Build newest = base == null ? null : Objects.requireNonNullElse(base.trial(), base.build());
         return newest != null
-                && ordersAfter(terms.number(), LedgerOrder.Kind.HOLD, terms.candidate()).stream()
-                        .filter(hold -> hold.follows(terms))
+                && epochsAfter(terms.number()).stream()
+                        .flatMap(epoch -> Stream.ofNullable(epoch.order()))
+                        // Any other hold may be given up, and then the copies are still there.
+                        .filter(order -> order.repairsOnly() || order.kind() == LedgerOrder.Kind.REPLACE)
+                        .filter(order -> order.follows(terms))
                         .reduce((older, newer) -> newer)
                         .filter(hold ->
                                 hold.repairsOnly() && !hold.credited().build().equals(newest.id()))

@@ -179,15 +179,17 @@ class RecomputeRulesTest {
         rig.done(patch("10", true));
     }
 
-    @Test
-    void aBaseWithCopiedRowsIsNotRecomputedWhileTheCandidatesOwnRecomputeMayYetBeGivenUp() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBaseWithCopiedRowsIsNotRecomputedWhileTheCandidatesOwnRecomputeMayYetBeGivenUp(boolean likeBase) {
         rampAndRollBack();
         rig.done(new Command.Patch("v2", null, Map.of("scale", "10"), null));
         repair(known().guards().get(0));
         rig.run(2);
         rig.worker = (node, ok) -> new WorkerReport(
                 ok.lane(), ok.build(), !ok.lane().version().matches("v2.*trial"), null, 0, List.of(), 0);
-        rig.send(new Command.Patch("v2", null, Map.of("scale", "3"), null, true));
+        rig.send(new Command.Patch(
+                "v2", null, likeBase ? Map.of() : Map.of("scale", "3"), likeBase ? "v1" : null, true));
         rig.run(1);
 
         assertThat(rig.refused(patch("10", true))).contains("v2's new build is loading");
