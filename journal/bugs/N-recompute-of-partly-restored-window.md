@@ -10,7 +10,7 @@
 Both sizes hold each backfill, so the backup's adjustments come from the smaller windows and the new cluster's from the large one.
 The node now does this for `export` too, in `PartlyRestored`. A node that lacks the newest epoch answers 503, since it may have missed a recompute.
 
-**Cost.** Once such a window has sealed, no other build can correct it: `restate` refuses its small ones, which invoices no longer read. Export's warning names the large incomplete window, not its parts.
+**Cost.** Unless it had [a restatement first](N-recompute-drops-restatement.md), no other build can correct such a window once it has sealed: `restate` refuses its small ones, which invoices no longer read. Export's warning names the large incomplete window, not its parts.
 
 **Still open** after a second restore, since a node does not know the recomputes, founding or inherited adjustments of an earlier cluster. No fix was tried.
 `system-tests/known-issues/second_restore_forgets_recompute.py` is expected to fail.

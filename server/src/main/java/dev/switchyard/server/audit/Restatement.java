@@ -293,7 +293,7 @@ final class Restatement {
 
     private boolean mayCut(Window window, List<Restaters.Span> earlier) {
         if (new PartlyRestored(node.ledger, settings, node.link::timeline)
-                .isDivided(window)
+                .followsItsParts(window)
                 .join()) {
             return true;
         }

@@ -1,6 +1,7 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -24,7 +25,7 @@ public interface LedgerClient {
     CompletableFuture<AdjustmentSpan.Page> adjustmentsOf(AdjustmentSpan span);
 
     /** @param inheritedPosition the last adjustment that a restore has brought */
-    record Standing(long epoch, long inheritedPosition) {}
+    record Standing(long epoch, long inheritedPosition, List<Restaters.Span> restaters) {}
 
     CompletableFuture<Standing> standing();
 

@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.reply.Selection;
@@ -10,6 +11,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -17,6 +19,7 @@ import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,6 +29,7 @@ import java.util.stream.Stream;
 /**
  * An incomplete window lacks what the backup had sealed in it, so a period is read from smaller ones there. But a recompute
  * does not reach those that have sealed. A recomputed window therefore stays, and the backup's smaller ones are added to it.
+ * Only the smaller ones can be restated, so a restatement that no recompute has replaced has them read in any case.
  */
 public record PartlyRestored(LedgerClient ledger, Settings settings, Supplier<Timeline> timeline) {
     private static final RowSink NO_ROWS = new RowSink() {
@@ -38,10 +42,18 @@ public record PartlyRestored(LedgerClient ledger, Settings settings, Supplier<Ti
         }
     };
 
-    /** Whether a period that holds the window is read from smaller ones alone. */
-    public CompletableFuture<Boolean> isDivided(Window window) {
-        return tile(List.of(WindowRun.of(window)))
-                .thenApply(tiling -> tiling.runs().stream().allMatch(run -> run.sizeS() < window.sizeS()));
+    /** Whether a period that holds the window would have a restatement of its smaller ones, and lose no recompute by it. */
+    public CompletableFuture<Boolean> followsItsParts(Window window) {
+        return read(WindowRun.of(window))
+                .thenCompose(large ->
+                        large.get(0).origin() != Origin.INCOMPLETE || window.sizeS() == settings.smallestS()
+                                ? CompletableFuture.completedFuture(false)
+                                : read(partsOf(window)).thenCombine(ledger.standing(), (parts, standing) -> {
+                                    Timeline known = timelineOf(standing);
+                                    return parts.stream().noneMatch(WindowRows::expired)
+                                            && (isRestated(window, known, standing)
+                                                    || recomputes(window, known).isEmpty());
+                                }));
     }
 
     /** The same time as these consecutive runs. */
@@ -66,20 +78,24 @@ public record PartlyRestored(LedgerClient ledger, Settings settings, Supplier<Ti
                         : whole(WindowRun.of(each.window())));
     }
 
-    /** It stays as it is if nothing in it was restored, or if that has expired. */
+    /** It stays as it is if nothing in it was restored or restated, or if that has expired. */
     private CompletableFuture<Tiling> tileIncomplete(WindowRows large) {
         Window window = large.window();
-        WindowRun smaller = WindowRun.divide(List.of(WindowRun.of(window)), Set.of(window), settings.windowsS())
-                .get(0);
+        WindowRun smaller = partsOf(window);
         return read(smaller)
                 .thenCompose(parts -> parts.stream().anyMatch(WindowRows::expired)
                         ? whole(WindowRun.of(window))
-                        : tileEach(parts)
-                                .thenCompose(divided -> lacksSomeOf(large, parts)
-                                                || !divided.runs().equals(List.of(smaller))
-                                        ? ledger.standing()
-                                                .thenCompose(standing -> unlessRecomputed(window, divided, standing))
-                                        : whole(WindowRun.of(window))));
+                        : tileEach(parts).thenCompose(divided -> {
+                            boolean lacking =
+                                    lacksSomeOf(large, parts) || !divided.runs().equals(List.of(smaller));
+                            return ledger.standing()
+                                    .thenCompose(standing -> choose(window, divided, lacking, standing));
+                        }));
+    }
+
+    private WindowRun partsOf(Window window) {
+        return WindowRun.divide(List.of(WindowRun.of(window)), Set.of(window), settings.windowsS())
+                .get(0);
     }
 
     /**
@@ -96,18 +112,31 @@ public record PartlyRestored(LedgerClient ledger, Settings settings, Supplier<Ti
                         || header.builds().isEmpty());
     }
 
-    private CompletableFuture<Tiling> unlessRecomputed(Window window, Tiling divided, LedgerClient.Standing standing) {
+    private Timeline timelineOf(LedgerClient.Standing standing) {
         Timeline known = timeline.get();
         if (known.routing().newestNumber() < standing.epoch()) {
             throw new Problem(503, "this node has not heard of the newest epoch yet; ask again");
         }
-        if (!isRecomputed(window, known)) {
+        return known;
+    }
+
+    /** @param lacking whether the window lacks something that its parts have */
+    private CompletableFuture<Tiling> choose(
+            Window window, Tiling divided, boolean lacking, LedgerClient.Standing standing) {
+        if (!lacking && restatersIn(window, standing).findAny().isEmpty()) {
+            return whole(WindowRun.of(window));
+        }
+        Timeline known = timelineOf(standing);
+        if (recomputes(window, known).isEmpty() || isRestated(window, known, standing)) {
             return CompletableFuture.completedFuture(divided);
         }
+        if (!lacking) {
+            return whole(WindowRun.of(window));
+        }
         // Windows that were due to seal by the founding have none of this cluster's events, and no other was restored.
-        long ownFromS = Window.containing(
-                        settings.smallestS(), foundedS(known) - (settings.sealsAtS(window) - window.endS()))
-                .startS();
+        long dueS = foundedS(known) - (settings.sealsAtS(window) - window.endS());
+        long ownFromS = Math.max(
+                window.startS(), Window.containing(settings.smallestS(), dueS).startS());
         WindowRun large = WindowRun.of(window);
         WindowRun own = new WindowRun(settings.smallestS(), ownFromS, window.endS());
         Tiling rest = new Tiling(List.of(large), List.of(own, large), List.of(window), standing.inheritedPosition());
@@ -126,17 +155,39 @@ public record PartlyRestored(LedgerClient ledger, Settings settings, Supplier<Ti
                                 : tileEach(List.of(each))));
     }
 
-    private boolean isRecomputed(Window window, Timeline known) {
+    private List<LedgerOrder> recomputes(Window window, Timeline known) {
+        if (settings.sealsAtS(window) <= foundedS(known)) {
+            return List.of();
+        }
         Routing routing = known.routing();
-        return settings.sealsAtS(window) > foundedS(known)
-                && routing.epochs().stream()
-                        .map(Epoch::order)
-                        .anyMatch(order -> order != null
-                                && order.kind() == LedgerOrder.Kind.REPLACE
-                                && !routing.at(window.startS())
-                                        .buckets(Lane.owner(order.version()))
-                                        .isEmpty()
-                                && !Sealing.covers(order.sealedS(), window, routing, settings));
+        return routing.epochs().stream()
+                .map(Epoch::order)
+                .filter(Objects::nonNull)
+                .filter(order -> order.kind() == LedgerOrder.Kind.REPLACE
+                        && !routing.at(window.startS())
+                                .buckets(Lane.owner(order.version()))
+                                .isEmpty()
+                        && !Sealing.covers(order.sealedS(), window, routing, settings))
+                .toList();
+    }
+
+    /** Whether some of its parts have a restatement that no recompute has replaced. */
+    private boolean isRestated(Window window, Timeline known, LedgerClient.Standing standing) {
+        Set<String> owners = known.routing().at(window.startS()).owners().keySet();
+        List<LedgerOrder> recomputes = recomputes(window, known);
+        return restatersIn(window, standing)
+                .anyMatch(span -> !owners.equals(Set.of(span.version()))
+                        || recomputes.stream().noneMatch(order -> replaces(order, span)));
+    }
+
+    /** The order must be of the version that restated. */
+    private static boolean replaces(LedgerOrder order, Restaters.Span span) {
+        return order.reach() != null && order.reach().whole() && !Build.isOlder(order.build(), span.build());
+    }
+
+    private static Stream<Restaters.Span> restatersIn(Window window, LedgerClient.Standing standing) {
+        return standing.restaters().stream()
+                .filter(span -> span.fromS() < window.endS() && window.startS() < span.untilS());
     }
 
     private static long foundedS(Timeline known) {

@@ -124,7 +124,9 @@ public final class RemoteLedger implements LedgerClient {
 
     @Override
     public CompletableFuture<Standing> standing() {
-        return adjustments().cut().thenApply(cut -> new Standing(cut.epoch(), cut.inheritedPosition()));
+        return adjustments()
+                .cut()
+                .thenApply(cut -> new Standing(cut.epoch(), cut.inheritedPosition(), cut.restaters()));
     }
 
     public RemoteAdjustments adjustments() {

@@ -56,7 +56,7 @@ class PeriodUsageTest {
         node.answers.put(
                 "read",
                 call -> CompletableFuture.completedFuture(read((Window) call[0], (int) call[1], (RowSink) call[3])));
-        node.answer("standing", new LedgerClient.Standing(0, 0));
+        node.answer("standing", new LedgerClient.Standing(0, 0, List.of()));
         node.answers.put("window", call -> {
             Window window = (Window) call[0];
             return CompletableFuture.completedFuture(rowless(window).view(Epoch.first("v1")));
@@ -209,7 +209,7 @@ class PeriodUsageTest {
                         LedgerOrder.hold("v1", atS, "v1-b2", null, 0L, null).replacement(atS, Map.of("v1", atS)),
                         FakeNode.SETTINGS);
         node.answers.put("timeline", call -> timeline);
-        node.answer("standing", new LedgerClient.Standing(2, 1));
+        node.answer("standing", new LedgerClient.Standing(2, 1, List.of()));
         node.answers.put("adjustmentsOf", call -> {
             AdjustmentSpan span = (AdjustmentSpan) call[0];
             List<AdjustmentBlock> blocks = Stream.of(
@@ -224,7 +224,7 @@ class PeriodUsageTest {
 
         assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(sum);
         assertThat(reply.at("/adjusted_totals/0/sum").asLong()).isEqualTo(sum + 110_000);
-        node.answer("standing", new LedgerClient.Standing(3, 1));
+        node.answer("standing", new LedgerClient.Standing(3, 1, List.of()));
         assertThat(client.get(hour).status())
                 .as("it may have missed a recompute")
                 .isEqualTo(503);

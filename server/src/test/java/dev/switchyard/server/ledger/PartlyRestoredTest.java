@@ -2,6 +2,7 @@ package dev.switchyard.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
@@ -36,32 +37,61 @@ class PartlyRestoredTest {
         "IRRRRRRRR, '', 18s:0-18",
         "IIIIIIOOO, recomputed, 18s:0-18",
         "RRRRIIOOO, recomputed, 6s:0-6 2s:6-8 18s:0-18",
-        "RRRRIIOOO, recomputed expired, 6s:0-6 18s:0-18"
+        "RRRRIIOOO, recomputed expired, 6s:0-6 18s:0-18",
+        "RRRRIIOOO, recomputed restated:v2-b1, 6s:0-6 2s:6-12 6s:12-18",
+        "RRRRIIOOO, recomputed restated:v1-b3, 6s:0-6 2s:6-12 6s:12-18",
+        "RRRRIIOOO, recomputed restated:v1-b2, 6s:0-6 2s:6-8 18s:0-18",
+        "RRRRIIOOO, recomputed restated:v1-b1, 6s:0-6 2s:6-8 18s:0-18",
+        "IIIIIIOOO, restated:v1-b1, 6s:0-18",
+        "IIIIIIOOO, recomputed restated:v2-b1, 6s:0-18",
+        "IIIIIIOOO, recomputed restated:v1-b2, 18s:0-18"
     })
-    void aPeriodHasEveryRestoredWindowThatIsKept(String letters, String state, String tiles) {
-        LedgerClient ledger = (LedgerClient) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {LedgerClient.class},
-                (proxy, method, call) -> CompletableFuture.completedFuture(
-                        method.getName().equals("standing")
-                                ? new LedgerClient.Standing(1, 0)
-                                : read((Window) call[0], (int) call[1], letters, state)));
-        Epoch first = Epoch.first("v1");
-        Timeline founded = new Timeline(List.of(new Timeline.Run(FOUNDED_S, 16)), new Routing(List.of(first)));
-        LedgerOrder replace =
-                LedgerOrder.hold("v1", 16, "v1-b2", null, 0L, null).replacement(16, Map.of("v1", 16L));
-        Timeline timeline = state.contains("recomputed")
-                ? founded.withEpoch(first.owners(), Map.of(), null, replace, SETTINGS)
-                : founded;
-
-        Tiling tiling = new PartlyRestored(ledger, SETTINGS, () -> timeline)
-                .tile(List.of(new WindowRun(18, 0, 18)))
-                .join();
+    void aPeriodHasEveryRestoredOrRestatedWindowThatIsKept(String letters, String state, String tiles) {
+        Tiling tiling =
+                cluster(letters, state).tile(List.of(new WindowRun(18, 0, 18))).join();
 
         assertThat(tiling.runs().stream()
                         .map(run -> run.sizeS() + "s:" + run.fromS() + "-" + run.toS())
                         .collect(Collectors.joining(" ")))
                 .isEqualTo(tiles);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "OOOOOOOOO, '', false",
+        "RRRRIIOOO, '', true",
+        "IIIIIIOOO, '', true",
+        "RRRRIIOOO, recomputed, false",
+        "IIIIIIOOO, recomputed, false",
+        "RRRRIIOOO, recomputed restated:v2-b1, true"
+    })
+    void theSmallerWindowsMayBeRestatedIfThatCostsNoRecompute(String letters, String state, boolean allowed) {
+        assertThat(cluster(letters, state).followsItsParts(new Window(18, 0)).join())
+                .isEqualTo(allowed);
+    }
+
+    /** A recompute is by v1-b2, and a restatement is of the last 6 s. */
+    private static PartlyRestored cluster(String letters, String state) {
+        String build = state.substring(state.indexOf(':') + 1);
+        List<Restaters.Span> restaters = state.contains("restated")
+                ? List.of(new Restaters.Span(1, 12, 18, build.substring(0, 2), build))
+                : List.of();
+        LedgerClient ledger = (LedgerClient) Proxy.newProxyInstance(
+                PartlyRestoredTest.class.getClassLoader(),
+                new Class<?>[] {LedgerClient.class},
+                (proxy, method, call) -> CompletableFuture.completedFuture(
+                        method.getName().equals("standing")
+                                ? new LedgerClient.Standing(1, 0, restaters)
+                                : read((Window) call[0], (int) call[1], letters, state)));
+        Epoch first = Epoch.first("v1");
+        Timeline founded = new Timeline(List.of(new Timeline.Run(FOUNDED_S, 16)), new Routing(List.of(first)));
+        LedgerOrder.Reach whole = new LedgerOrder.Reach(0, 0, true, 0, null);
+        LedgerOrder replace =
+                LedgerOrder.hold("v1", 16, "v1-b2", null, 0L, whole).replacement(16, Map.of("v1", 16L));
+        Timeline timeline = state.contains("recomputed")
+                ? founded.withEpoch(first.owners(), Map.of(), null, replace, SETTINGS)
+                : founded;
+        return new PartlyRestored(ledger, SETTINGS, () -> timeline);
     }
 
     private static List<WindowRead> read(Window first, int count, String letters, String state) {
