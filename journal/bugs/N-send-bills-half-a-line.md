@@ -14,6 +14,6 @@ A third try looked for the next member's name anywhere in the event's text, and 
 
 A tester of that fix, a model, found three more wrapped layouts that billed the half: a value on the line after its name, `}}` in the first column, and commas first. Those are refused now, the last only in a file. A line that closes two braces is the next event's end, and spoils nothing.
 
-**Cost.** On a pipe, an event that opens with a brace alone and ends otherwise waits for the next line. In a live pipe an event is sent at the end of its line, and no longer at its last brace. One that has no data and a comma after it waits for the next line.
+**Cost.** In a live pipe an event is sent at the end of its line, and no longer at its last brace. One that has no data and a comma after it waits for the next line.
 
 **Test.** `EventFileTest.whatStandsBeforeAStrayBraceIsNoEvent`, `onlyAPipeGivesUpAnArraysEventBeforeItsNextLine` and `anotherLineOrElementNeverSpoilsAnEvent`.

@@ -69,8 +69,8 @@ final class EventSplitter {
 
     /** The last line on which more members would show that a stray brace has ended the last piece early, or NONE. */
     private long doubtThroughLine = NONE;
-    /** If only a comma, as in any array, has prolonged the doubt: that comma's line. */
-    private long commaLine = NONE;
+    /** The line on which the last piece ended, if only what sound events often have there has prolonged the doubt. */
+    private long mildDoubtLine = NONE;
 
     /** Whether only blanks have followed an object, and it can wait to see if its next line begins with a comma. */
     private boolean commaMayFollow;
@@ -203,7 +203,7 @@ final class EventSplitter {
             refuseIfEndedEarly();
         } else if (b == ',' && (isEndInDoubt() || commaMayFollow) && doubtThroughLine < Long.MAX_VALUE) {
             doubtThroughLine = Long.MAX_VALUE;
-            commaLine = line;
+            mildDoubtLine = line;
         } else if (b != ',' && b != '"') {
             doubtThroughLine = NONE;
         }
@@ -255,6 +255,7 @@ final class EventSplitter {
         } else if (b == '}' && --depth == 0) {
             endPiece(at + 1);
             doubtThroughLine = opensAlone && (!atLineStart || indent > pieceIndent) ? Long.MAX_VALUE : line;
+            mildDoubtLine = atLineStart ? NONE : line;
             commaMayFollow = !mayPause;
         } else if (b == '[') {
             listsInPiece++;
@@ -279,8 +280,8 @@ final class EventSplitter {
     private boolean isLikelyWhole() {
         return isEndInDoubt()
                 && place == Place.BETWEEN
-                && commaLine != NONE
-                && line > commaLine
+                && mildDoubtLine != NONE
+                && line > mildDoubtLine
                 && lastNames().stream()
                         .anyMatch(name -> name.equalsIgnoreCase("data") || name.equalsIgnoreCase("data_base64"));
     }
@@ -345,7 +346,7 @@ final class EventSplitter {
         place = Place.BETWEEN;
         restart = null;
         doubtThroughLine = NONE;
-        commaLine = NONE;
+        mildDoubtLine = NONE;
         quoted = false;
         escaped = false;
     }

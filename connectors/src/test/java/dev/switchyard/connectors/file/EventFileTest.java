@@ -118,6 +118,8 @@ class EventFileTest {
         assertThat(new EventSplitter(true).feed(Bytes.utf8(wrapped + "\n")))
                 .as("on a quiet pipe")
                 .hasSize(1);
+        assertThat(new EventSplitter(true).feed(Bytes.utf8("{\n " + wrapped.substring(1) + "\n")))
+                .hasSize(1);
         assertThat(split(wrapped.replace(",", "},"))).startsWith("1 the event has a } too many");
         for (String between : List.of("\n", ",\n")) {
             assertThat(split(wrapped + between + wrapped.substring(1))).startsWith("1 " + wrapped);
