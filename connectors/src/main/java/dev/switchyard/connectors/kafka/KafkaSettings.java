@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record KafkaSettings(
         List<String> topics, String deadLetterTopic, Map<String, String> properties, Set<String> acceptedGaps) {
-    private static final int FETCH_BYTES = 16 << 20;
-    /** So many fit in half of the heap. */
-    static final long MOST_KEPT_FETCHES = Math.max(1, Runtime.getRuntime().maxMemory() / 2 / FETCH_BYTES);
+    private static final int FETCH_BYTES = 4 << 20;
+    /** So many fit in a third of the heap. */
+    static final long MOST_KEPT_FETCHES = Math.max(1, Runtime.getRuntime().maxMemory() / 3 / FETCH_BYTES);
 
     private static final String RESET = "auto.offset.reset";
     /** Without these, an event could be lost, or an aborted one billed. */
@@ -63,7 +63,7 @@ public record KafkaSettings(
                 "max.poll.records",
                 "" + PollLimit.MOST_RECORDS,
                 "max.partition.fetch.bytes",
-                "" + (4 << 20),
+                "" + FETCH_BYTES,
                 "fetch.max.bytes",
                 "" + FETCH_BYTES,
                 "receive.buffer.bytes",

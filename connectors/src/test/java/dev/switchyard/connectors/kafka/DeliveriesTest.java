@@ -1,6 +1,7 @@
 package dev.switchyard.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.connectors.Shipment;
 import dev.switchyard.connectors.Tally;
@@ -11,6 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -82,6 +85,25 @@ class DeliveriesTest {
         receipts.forEach(receipt -> receipt.complete(COUNTED));
         deliveries.settle(Duration.ZERO);
         assertThat(deliveries.readable(all, 1)).isEqualTo(all);
+    }
+
+    /** Expected to fail: see the README's known issues. */
+    @Test
+    void aPartitionIsReadHoweverManyOthersWait() {
+        int partitions = (int) KafkaSettings.MOST_KEPT_FETCHES + 1;
+        Set<TopicPartition> all = IntStream.range(0, partitions)
+                .mapToObj(number -> new TopicPartition("usage", number))
+                .collect(Collectors.toSet());
+        for (TopicPartition waiting : all) {
+            while (!waiting.equals(OTHER) && deliveries.hasRoomFor(waiting, partitions)) {
+                send(waiting, "waiting", (int) deliveries.pollBytes(partitions));
+            }
+        }
+        assertThat(deliveries.hasRoomFor(OTHER, partitions)).isTrue();
+
+        Set<TopicPartition> readable = deliveries.readable(all, KafkaSettings.MOST_KEPT_FETCHES);
+
+        assertThatThrownBy(() -> assertThat(readable).contains(OTHER)).isInstanceOf(AssertionError.class);
     }
 
     private void send(TopicPartition partition, String name, int bytes) {
