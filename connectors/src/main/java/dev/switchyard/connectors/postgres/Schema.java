@@ -50,7 +50,10 @@ final class Schema {
         boolean own = owner.equals(cluster) && (foundedS == 0 || foundedS == history.foundedS());
         // A second founding from the owner's charter may have been restored from the backup that the first one was.
         boolean restoredFromOwner = history.eras().stream()
-                .anyMatch(era -> era.clusterId() != null && (owner.equals(era.clusterId()) || owner.equals(cluster)));
+                .anyMatch(era -> era.clusterId() != null
+                        && (owner.equals(era.clusterId())
+                                ? foundedS == 0 || era.foundedS() == 0 || foundedS == era.foundedS()
+                                : owner.equals(cluster)));
         if (!own && !restoredFromOwner) {
             throw Failure.refused("schema " + sql.quotedSchema()
                     + " holds the totals of another cluster or founding, and this one was not"

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param holds as in {@link Sealing}
  * @param completeFromS windows that start earlier may lack events that were lost with the cluster before this one
  * @param clusterId of an earlier cluster, unless an old release restored it; null for a backup's own
+ * @param foundedS of an earlier cluster, as in {@link History}; otherwise 0
  */
 public record Era(
         long timeS,
@@ -27,7 +28,8 @@ public record Era(
         Map<String, Long> committedS,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Map<String, Long>> holds,
         long completeFromS,
-        @Nullable String clusterId) {
+        @Nullable String clusterId,
+        long foundedS) {
     public Era {
         if (routing.epochs().isEmpty()
                 || !routing.epochs().stream()
@@ -38,16 +40,16 @@ public record Era(
     }
 
     public Era(long timeS, Routing routing, Map<String, Long> committedS, long completeFromS) {
-        this(timeS, routing, committedS, Map.of(), completeFromS, null);
+        this(timeS, routing, committedS, Map.of(), completeFromS, null, 0);
     }
 
-    public Era of(String cluster) {
-        return new Era(timeS, routing, committedS, holds, completeFromS, cluster);
+    public Era of(String cluster, long clusterFoundedS) {
+        return new Era(timeS, routing, committedS, holds, completeFromS, cluster, clusterFoundedS);
     }
 
     /** Without whatever it had sealed after that time. */
     public Era until(long latestS) {
-        return new Era(Math.min(timeS, latestS), routing, committedS, holds, completeFromS, clusterId);
+        return new Era(Math.min(timeS, latestS), routing, committedS, holds, completeFromS, clusterId, foundedS);
     }
 
     public boolean hadSealed(Window window, Settings settings) {

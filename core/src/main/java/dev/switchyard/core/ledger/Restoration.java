@@ -70,7 +70,9 @@ final class Restoration {
             return List.of();
         }
         List<Era> eras = new ArrayList<>(start.history().eras());
-        eras.set(eras.size() - 1, start.history().newest().of(start.clusterId()));
+        eras.set(
+                eras.size() - 1,
+                start.history().newest().of(start.clusterId(), start.history().foundedS()));
         eras.replaceAll(era -> era.until(progress.firstTickS()));
         return eras;
     }

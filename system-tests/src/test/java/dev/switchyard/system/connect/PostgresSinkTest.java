@@ -316,6 +316,8 @@ class PostgresSinkTest {
         sink(CLUSTER, "restored").exits(0);
         awaitSealed(CLUSTER, send(CLUSTER, "restored", 2));
         CLUSTER.done("backup", backup);
+        sink(CLUSTER, "earlier").exits(0);
+        postgres.sql("UPDATE earlier.feed SET founded_s = founded_s - 3600");
 
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
             assertThat(sink(fresh, "restored").exits(1).stderr()).contains("awaits a restore");
@@ -325,6 +327,7 @@ class PostgresSinkTest {
             send(fresh, "restored", 4);
 
             sink(fresh, "restored").exits(0);
+            assertThat(sink(fresh, "earlier").exits(1).stderr()).contains("another cluster or founding");
         }
 
         assertThat(totals("restored")).containsExactly("calls 3 7");
