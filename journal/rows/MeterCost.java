@@ -10,7 +10,7 @@ import java.util.*;
 
 /**
  * CPU time of one thread for a worker's computation, and for adding its commits to a ledger's table. One case a JVM:
- * java -XX:+UseSerialGC -Xmx3g -cp LIB/* MeterCost.java CASE TENANTS. The first three cases also run on release 0.2.
+ * java -XX:+UseSerialGC -Xmx3g -cp LIB/* MeterCost.java CASE TENANTS.
  */
 public class MeterCost {
     static final long NOW_S = 1_800_000_000;
@@ -74,7 +74,6 @@ public class MeterCost {
                         Bytes.utf8("tenant-" + random.nextInt(tenants)), Bytes.utf8("vm"), Bytes.utf8("s"),
                         Bytes.utf8("e" + i), new Amount().set(i, 0), Bytes.utf8(data.replace('\'', '"')));
             }
-            writer.near(NOW_S);
             for (EventReader event = new EventReader(events.bytes()); event.next(); ) writer.add(event, new Fingerprints());
             Advance tick = second == 0 ? new Advance(0, 0, List.of(Epoch.first("v1")), new long[] {NOW_S})
                     : new Advance(NOW_S + second - 1, 1, List.of(), new long[] {NOW_S + second});
