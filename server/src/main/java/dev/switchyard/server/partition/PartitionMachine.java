@@ -48,7 +48,12 @@ final class PartitionMachine implements ReplicatedMachine {
 
     private static final long UNREAD_RETRY_MS = 500;
 
-    private record Open(PartitionState state, DiskIdentityStore identities, Checkpoint snapshot) {}
+    private record Open(PartitionState state, DiskIdentityStore identities, Checkpoint snapshot) {
+        void expectSnapshotAt(Bookmark bookmark) {
+            identities.expectSnapshotAt(
+                    bookmark.checkpoint().index(), bookmark.lastEventsIndex(), state.checkpointIndexes());
+        }
+    }
 
     private final int partition;
     private final Path folder;
@@ -158,6 +163,7 @@ final class PartitionMachine implements ReplicatedMachine {
                     node.parking(),
                     this::awaitsHeir);
             open = new Open(state, restored.identities, restored.snapshot);
+            bookmarks.forEach(open::expectSnapshotAt);
             index.set(state.index() > restored.snapshot.index() ? state.index() : -1);
         });
         return index.get();
@@ -230,10 +236,13 @@ final class PartitionMachine implements ReplicatedMachine {
 
     private void bookmarkIfDue(Open current) {
         Bookmark bookmark = current.state.takeBookmark();
+        if (bookmark == null) {
+            return;
+        }
+        current.expectSnapshotAt(bookmark);
         // A snapshot that is only a few flushes old does as well.
-        if (bookmark != null
-                && current.state.timeS() - current.state.oldestS()
-                        > 3 * node.settings().flushS()) {
+        if (current.state.timeS() - current.state.oldestS()
+                > 3 * node.settings().flushS()) {
             soon(node.settings().flushS() * 1000 / 5, () -> store(current, bookmark));
         }
     }
@@ -277,6 +286,9 @@ final class PartitionMachine implements ReplicatedMachine {
     private void trim(Open current, Checkpoint point) {
         if (!current.equals(open)) {
             return;
+        }
+        if (!current.identities.isExactAt(point.index()) && node.disk().isRoomy()) {
+            return; // A later point lies between two files.
         }
         IdentitySnapshot files = current.identities.snapshot(point.index());
         node.background().execute(() -> {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -66,6 +67,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final long run = ThreadLocalRandom.current().nextLong();
     private final Tail tail = new Tail();
     private final OpenFiles files = new OpenFiles();
+    private final SnapshotPoints points = new SnapshotPoints();
     private final Volumes volumes;
     private final SegmentWriter writer;
     private final Screens screens;
@@ -303,11 +305,27 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             tellHoldings();
         }
         fitDepth();
-        upkeep.startNext(forgetting.served(), host.settings.logs());
+        upkeep.startNext(points, forgetting.served(), host.settings.logs());
     }
 
     /**
-     * The generations up to this index that are still remembered. One that was merged may reach beyond it.
+     * Keeps the identities up to this index in other files than those after it.
+     *
+     * @param lastEventsIndex no entry after this one, up to the index, has an event
+     * @param stillExpected all the indexes at which a snapshot may yet be taken
+     */
+    public void expectSnapshotAt(long logIndex, long lastEventsIndex, Set<Long> stillExpected) {
+        points.add(logIndex, lastEventsIndex);
+        points.retain(stillExpected);
+    }
+
+    /** Whether a snapshot there would hold no later identity. It may not be, if files were joined before it was expected. */
+    public boolean isExactAt(long logIndex) {
+        return volumes.segments().noneMatch(segment -> points.straddles(logIndex, segment));
+    }
+
+    /**
+     * The generations up to this index that are still remembered, and no more if it {@link #isExactAt} that index.
      *
      * @param logIndex one that {@link #closeGeneration} was given
      */
@@ -318,7 +336,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         }
         List<Segment> segments = through(logIndex);
         List<Path> tagFiles = volumes.all().stream()
-                .filter(volume -> isThrough(volume.segments().get(0), logIndex))
+                .filter(volume -> points.needs(logIndex, volume.segments().get(0)))
                 .map(Volume::file)
                 .filter(Objects::nonNull)
                 .map(TagFile::path)
@@ -328,11 +346,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     }
 
     private List<Segment> through(long logIndex) {
-        return volumes.oldest(segment -> isThrough(segment, logIndex));
-    }
-
-    private static boolean isThrough(Segment segment, long logIndex) {
-        return segment.generationEnd() != null && segment.key().afterIndex() < logIndex;
+        return volumes.oldest(segment -> points.needs(logIndex, segment));
     }
 
     /**

@@ -37,13 +37,13 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
      *
      * @param served tells which volumes {@code lateness} no longer needs
      */
-    static @Nullable Rebuild next(Volumes volumes, long served, int logs) {
+    static @Nullable Rebuild next(Volumes volumes, SnapshotPoints points, long served, int logs) {
         long files = volumes.segments().count();
         boolean many = files > MANY_FILES_OF_ALL_LOGS / logs;
         Predicate<Volume> hasSmallFiles = volume -> !volume.isFresh()
                 && volume.entries() / volume.segments().size()
                         < (many && volume.last().isExpiredAt(served) ? SMALL_ENTRIES : TINY_ENTRIES);
-        Rebuild join = files > FEW_FILES ? joiningFiles(volumes.all(), hasSmallFiles) : null;
+        Rebuild join = files > FEW_FILES ? joiningFiles(volumes.all(), points, hasSmallFiles) : null;
         return join == null && hasTooManyTables(volumes.tabled()) ? mergingTables(volumes) : join;
     }
 
@@ -88,7 +88,8 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
     }
 
     /** The first run that would leave far fewer files. */
-    private static @Nullable Rebuild joiningFiles(List<Volume> all, Predicate<Volume> hasSmallFiles) {
+    private static @Nullable Rebuild joiningFiles(
+            List<Volume> all, SnapshotPoints points, Predicate<Volume> hasSmallFiles) {
         for (int from = 0, end; from < all.size(); from = Math.max(end, from + 1)) {
             end = endOfRun(all, from, JOINED_ENTRIES, hasSmallFiles);
             List<Volume> run = List.copyOf(all.subList(from, end));
@@ -97,7 +98,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
             for (int first = 0;
                     first < segments.size();
                     first += groups.get(groups.size() - 1).size()) {
-                groups.add(segments.subList(first, endOfGroup(segments, first)));
+                groups.add(segments.subList(first, endOfGroup(segments, first, points)));
             }
             boolean enough = segments.size() >= LEAST_JOINED || entries(run) > SMALL_ENTRIES;
             if (enough && 2 * groups.size() <= segments.size()) {
@@ -126,13 +127,16 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
     }
 
     /** A group is whole generations, or a single segment. An older release's stay as they are, since their times are bounds. */
-    private static int endOfGroup(List<Segment> segments, int from) {
+    private static int endOfGroup(List<Segment> segments, int from, SnapshotPoints points) {
         int end = from + 1;
         long entries = 0;
         for (int i = from; i < segments.size() && segments.get(from).key().offset() == 0; i++) {
             Segment.Header header = segments.get(i).header();
             entries += header.count();
-            if (entries > JOINED_ENTRIES || header.format() == SegmentFormat.UNDATED) {
+            if (entries > JOINED_ENTRIES
+                    || header.format() == SegmentFormat.UNDATED
+                    || segments.get(i).generationEnd() == null
+                    || points.separate(segments.get(from), segments.get(i))) {
                 break;
             }
             end = header.end() == null ? end : i + 1;

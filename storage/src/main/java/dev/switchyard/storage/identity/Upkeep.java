@@ -88,7 +88,7 @@ final class Upkeep {
         due = !failing;
     }
 
-    void startNext(long served, int logs) {
+    void startNext(SnapshotPoints points, long served, int logs) {
         if (running != null || paused) {
             return;
         }
@@ -97,7 +97,7 @@ final class Upkeep {
             start(() -> screen(plan), plan.memoryBytes(), background);
         } else if (due) {
             due = false;
-            Rebuild rebuild = Rebuild.next(volumes, served, logs);
+            Rebuild rebuild = Rebuild.next(volumes, points, served, logs);
             if (rebuild != null) {
                 start(() -> replacing(rebuild.old(), List.of(rebuild.run(writer))), rebuild.memoryBytes(), background);
             }

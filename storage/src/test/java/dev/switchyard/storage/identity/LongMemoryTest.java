@@ -15,13 +15,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LongMemoryTest {
@@ -232,21 +235,49 @@ class LongMemoryTest {
         }
     }
 
-    /** A known issue. The build fails once it is mended: then assert the right count, and take it out of the README. */
-    @Test
-    void aSnapshotsFileThatReachesPastALostLogStillCallsTheLostEventsDuplicates() throws IOException {
+    /** The lost events would be merged with earlier ones, or are the first after empty generations. */
+    @ParameterizedTest
+    @CsvSource({"10, 200", "0, 0", "0, 200"})
+    void aLogThatIsLostBackToItsSnapshotCallsNoLostEventADuplicate(int lastIdentities, int laterGenerations)
+            throws IOException {
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         long lastIndex;
-        Model.Entry lost;
+        long lastEventsIndex;
         try (DiskIdentityStore store = open("a", null, -1)) {
-            lastIndex = fill(store, 10, 10).index();
-            lost = fill(store, 1, 10);
-            fill(store, 200, 10);
+            long earlier = fill(store, 9, 10).index();
+            lastIndex = fill(store, 1, lastIdentities).index();
+            lastEventsIndex = lastIdentities > 0 ? lastIndex : earlier;
+            store.expectSnapshotAt(lastIndex, lastEventsIndex, Set.of(lastIndex));
+            fill(store, 1 + laterGenerations, 10);
+        }
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            store.expectSnapshotAt(lastIndex, lastEventsIndex, Set.of(lastIndex));
             writeSnapshot(store, lastIndex, snapshot);
         }
         try (DiskIdentityStore store = openCut(snapshot, lastIndex)) {
-            int found = Model.count(store, lost.ids(), lost.timeS());
-            assertThatThrownBy(() -> assertThat(found).isZero()).isInstanceOf(AssertionError.class);
+            for (Model.Entry entry : model.log) {
+                assertThat(Model.count(store, entry.ids(), entry.timeS()))
+                        .isEqualTo(entry.index() <= lastIndex ? entry.ids().size() : 0);
+            }
+        }
+    }
+
+    @Test
+    void filesStayFewAndAreJoinedOnlyWhereNoSnapshotIsExpectedAnyMore() throws IOException {
+        TreeSet<Long> expected = new TreeSet<>();
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            for (int i = 0; i < 100; i++) {
+                long index = fill(store, 3, 10).index();
+                expected.add(index);
+                if (expected.size() > 40) {
+                    expected.pollFirst();
+                }
+                store.expectSnapshotAt(index, index, expected);
+            }
+            assertThat(expected).allMatch(store::isExactAt);
+            assertThat(store.isExactAt(model.log.get(2).index())).isFalse();
+            assertThat(Folders.list(root.resolve("a"), Segment.FILE_PREFIX)).hasSizeLessThan(100);
+            model.check(store);
         }
     }
 
