@@ -201,6 +201,12 @@ class BackfillTest {
                     .isEqualTo(" / ");
         }
         assertThat(exportOf("orphan", "0s").exits(0).stdout()).contains("\"orphan\",\"calls\",1,3000,");
+        for (int other = 0; other < 8; other++) {
+            assertThat(biller.backfill(List.of(event("later-" + other, LONG_AGO, 1))))
+                    .containsExactly("adjusted");
+            assertThat(biller.awaitAdjustments("later-" + other, 2)).hasSize(2);
+        }
+        assertThat(CLUSTER.status().stuck()).isNotEmpty();
         CLUSTER.done("deploy", "v3");
         CLUSTER.done("patch", "v2", "--like", "v3");
 

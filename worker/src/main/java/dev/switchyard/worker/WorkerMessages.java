@@ -79,7 +79,11 @@ public final class WorkerMessages {
                         .write(out.putBytes(Bytes.of(audit.buckets().toBytes())))
                         .putBoolean(audit.onlyBackfilled());
             }
-            return task.events().write(out).putRaw(from.encode()).bytes();
+            return task.events()
+                    .write(out)
+                    .putBytes(Bytes.of(task.buckets().toBytes()))
+                    .putRaw(from.encode())
+                    .bytes();
         }
 
         static Lane.Role roleOf(Bytes body) {
@@ -94,7 +98,8 @@ public final class WorkerMessages {
                     in.getSigned(),
                     in.getFixed(),
                     in.getBoolean() ? getScope(in) : null,
-                    EventRange.read(in));
+                    EventRange.read(in),
+                    BucketSet.fromBytes(in.getBytes().copy()));
             return new Open(task, Checkpoint.decode(in.getRest()));
         }
 

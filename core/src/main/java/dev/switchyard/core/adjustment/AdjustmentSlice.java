@@ -28,6 +28,8 @@ public record AdjustmentSlice(
     private static final int WHOLE_BASIS = 2;
 
     private static final int OF_A_RUN = 4;
+    /** Without it, its track is all buckets. */
+    private static final int ON_A_TRACK = 8;
 
     /**
      * What the list was computed from, which is how the ledger knows a repeat.
@@ -38,10 +40,27 @@ public record AdjustmentSlice(
      * @param events which of their events; fewer than all only of a single entry
      * @param restatements how many there had been, since they decide who computes a backfill
      * @param builds by version, the build that computed the rows
+     * @param track the buckets of those events that it is about
      */
     public record Basis(
-            int partition, long from, long through, EventRange events, long restatements, Map<String, String> builds) {
+            int partition,
+            long from,
+            long through,
+            EventRange events,
+            long restatements,
+            Map<String, String> builds,
+            BackfillTrack track) {
         static final int RESTATING = -1;
+
+        public Basis(
+                int partition,
+                long from,
+                long through,
+                EventRange events,
+                long restatements,
+                Map<String, String> builds) {
+            this(partition, from, through, events, restatements, builds, BackfillTrack.ALL);
+        }
 
         public Basis(int partition, long from, long through) {
             this(partition, from, through, EventRange.ALL, 0, Map.of());
@@ -51,11 +70,8 @@ public record AdjustmentSlice(
             return new Basis(RESTATING, seenPosition, 0, EventRange.ALL, 0, builds);
         }
 
-        /** A list begins at its sender's oldest unrecorded entry, so one that begins after the cursor leaves no gap. */
         public boolean follows(BackfillStanding standing) {
-            return from > standing.cursor().serial()
-                    && events.from() == standing.cursor().firstEventOf(from)
-                    && restatements == standing.restatements();
+            return standing.cursor().takes(this) && restatements == standing.restatements();
         }
     }
 
@@ -83,11 +99,17 @@ public record AdjustmentSlice(
 
     public void write(Encoder out) {
         out.putSigned(basis.partition).putVarint(basis.from).putVarint(basis.through);
-        out.putFixed(attempt).putVarint(number).putByte(WHOLE_BASIS | (last ? LAST : 0) | (run == 0 ? 0 : OF_A_RUN));
+        boolean onATrack = !basis.track.equals(BackfillTrack.ALL);
+        out.putFixed(attempt)
+                .putVarint(number)
+                .putByte(WHOLE_BASIS | (last ? LAST : 0) | (run == 0 ? 0 : OF_A_RUN) | (onATrack ? ON_A_TRACK : 0));
         basis.events.write(out).putVarint(basis.restatements);
         out.putList(
                 new TreeMap<>(basis.builds).entrySet(),
                 each -> out.putString(each.getKey()).putString(each.getValue()));
+        if (onATrack) {
+            basis.track.write(out);
+        }
         out.putBytes(bytes).putBytes(finding);
         if (run != 0) {
             out.putFixed(run);
@@ -99,12 +121,18 @@ public record AdjustmentSlice(
         long attempt = in.getFixed();
         int number = in.getInt();
         int flags = in.getByte();
-        if (flags > (OF_A_RUN | WHOLE_BASIS | LAST)) {
+        if (flags > (ON_A_TRACK | OF_A_RUN | WHOLE_BASIS | LAST)) {
             throw new MalformedException("some adjustments have a format that this release does not know");
         }
         if ((flags & WHOLE_BASIS) != 0) {
             basis = new Basis(
-                    basis.partition, basis.from, basis.through, EventRange.read(in), in.getVarint(), builds(in));
+                    basis.partition,
+                    basis.from,
+                    basis.through,
+                    EventRange.read(in),
+                    in.getVarint(),
+                    builds(in),
+                    (flags & ON_A_TRACK) == 0 ? BackfillTrack.ALL : BackfillTrack.read(in));
         }
         return new AdjustmentSlice(
                 basis,

@@ -51,6 +51,7 @@ public final class BackfillStep {
     private final Routing routing;
     private final List<EventBlock> blocks;
     private final EventRange events;
+    private final BucketSet computed;
     private final BackfillStanding standing;
     private final Map<Window, BitSet> touched;
     private final Map<String, String> builds = new TreeMap<>();
@@ -63,6 +64,7 @@ public final class BackfillStep {
      * @param routing every epoch, up to the log time of these events' acceptance
      * @param deployed the versions that are not retired
      * @param events which of each block's
+     * @param computed it passes over the events of other buckets
      */
     BackfillStep(
             Settings settings,
@@ -70,7 +72,9 @@ public final class BackfillStep {
             Set<String> deployed,
             BackfillStanding standing,
             List<EventBlock> blocks,
-            EventRange events) {
+            EventRange events,
+            BucketSet computed) {
+        this.computed = computed;
         this.events = events;
         this.standing = standing;
         this.settings = settings;
@@ -93,6 +97,9 @@ public final class BackfillStep {
             for (BlockReader event = events.of(BlockReader.alone(block)); event.next(); ) {
                 long timeS = Math.floorDiv(event.timeNanos(), EventFormat.NANOS_PER_SECOND);
                 int bucket = event.seriesNames().buckets()[event.series()];
+                if (!computed.contains(bucket)) {
+                    continue;
+                }
                 for (long sizeS : settings.windowsS()) {
                     touched.computeIfAbsent(Window.containing(sizeS, timeS), added -> new BitSet())
                             .set(bucket);
@@ -138,12 +145,17 @@ public final class BackfillStep {
         return guard != null && deployed.contains(guard.base()) ? guard.base() : whole.owner(0);
     }
 
+    /** That of its event, if it has just one. */
+    int bucket() {
+        return touched.values().iterator().next().nextSetBit(0);
+    }
+
     List<Part> parts() {
         return List.copyOf(rows.keySet());
     }
 
     BackfillRun run(Part part, int partition, long attempt, long mostRowBytes) {
-        Task task = new Task(Lane.owner(part.owner), partition, 0, attempt, null, events);
+        Task task = new Task(Lane.owner(part.owner), partition, 0, attempt, null, events, computed);
         long latestS = billings.keySet().stream()
                 .mapToLong(owned -> owned.window.startS())
                 .max()
@@ -163,12 +175,12 @@ public final class BackfillStep {
     }
 
     /** Gives each row to the windows in which the part's owner has its bucket. */
-    private void add(Part part, Commit.Block computed) {
+    private void add(Part part, Commit.Block block) {
         Map<Window, RowTable> tables = Objects.requireNonNull(rows.get(part));
         for (long sizeS : settings.windowsS()) {
-            Window window = Window.containing(sizeS, computed.windowStartS());
+            Window window = Window.containing(sizeS, block.windowStartS());
             BucketSet owned = routing.at(window.startS()).buckets(Lane.owner(part.owner));
-            for (RowReader row = new RowReader(computed.rows()); row.next(); ) {
+            for (RowReader row = new RowReader(block.rows()); row.next(); ) {
                 if (owned.contains(row.bucket())) {
                     tables.computeIfAbsent(window, added -> new RowTable()).add(row);
                 }

@@ -2,7 +2,9 @@ package dev.switchyard.core.backfill;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.BackfillTrack;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.block.EventBlock;
@@ -16,8 +18,11 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -25,11 +30,15 @@ import java.util.function.Consumer;
  * Takes one partition's backfilled events from its log to the ledger, oldest first and a step at a time, while its
  * replica leads. Any step may be lost or repeated: the ledger takes each event's adjustments once. A step has some
  * whole entries, or a part of one whose rows are too many.
+ *
+ * <p>If a single event cannot be computed, its bucket is held back there, and the others go on. The held bucket is tried again
+ * in steps of its own, until it has caught up.
  */
 public final class Backfiller {
     private static final int STEP_BYTES = 256 * 1024;
-    private static final int MOST_EVENTS = 1 << 20;
-    private static final long RETRY_MS = 1_000;
+    private static final int STEP_ENTRIES = 1024;
+    /** Every step and every read of the cursors carries them. A job that fails for more holds up the whole log. */
+    private static final int MOST_HELD = 64;
 
     /** Each call ends in exactly one of its two callbacks, later and on the thread that polls. */
     public interface Host {
@@ -55,8 +64,8 @@ public final class Backfiller {
         /** The answer is how the partition stands afterwards. */
         void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed);
 
-        /** A step is over, and the ledger has the adjustments of every entry up to this serial. */
-        void recorded(long serial);
+        /** A step is over, and the ledger has the adjustments up to this cursor. */
+        void recorded(BackfillCursor cursor);
     }
 
     /** In bytes: what one offer holds, and the rows of a step with several events. */
@@ -66,20 +75,28 @@ public final class Backfiller {
 
     private record Waiting(long serial, long index) {}
 
+    /** The buckets that a step is for, and where they stand. */
+    private record Turn(BackfillTrack track, BackfillCursor place, Pace pace) {
+        boolean isHeld() {
+            return track.kind() == BackfillTrack.Kind.ONLY;
+        }
+    }
+
     /** The entries of a step, and how many events it takes from them. */
-    private record Share(long from, long through, EventRange range, int events) {}
+    private record Share(Turn turn, long from, long through, EventRange range, int events) {}
 
     private final Settings settings;
     private final int partition;
     private final Limits limits;
     private final Host host;
 
+    private final Pace usualPace = new Pace();
+    private final Pace heldPace = new Pace();
+
     private BackfillStanding standing = BackfillStanding.START;
-    private int mostEvents = MOST_EVENTS;
     private boolean busy;
-    private boolean hasFailed;
-    private boolean resting;
-    private long restUntilMs;
+    /** Held buckets take turns, from this one on. */
+    private int nextHeld;
 
     public Backfiller(Settings settings, int partition, Limits limits, Host host) {
         this.settings = settings;
@@ -90,31 +107,57 @@ public final class Backfiller {
 
     /** Starts a step if one is due. Call it after each entry, and after {@link Host#recorded}. */
     public void poll(PartitionState state, long nowMs) {
-        if (busy || state.unrecordedBackfills().isEmpty()) {
+        // A node's copy of the timeline can be behind the log of a partition that it has just taken over.
+        if (busy || state.unrecordedBackfills().isEmpty() || host.timeline().timeS() < state.timeS()) {
             return;
         }
-        if (resting) {
-            resting = false;
-            restUntilMs = nowMs + RETRY_MS;
+        BackfillCursor cursor = standing.cursor();
+        NavigableMap<Long, Long> waiting = state.unrecordedBackfills().tailMap(cursor.serial(), false);
+        if (heldPace.isDue(nowMs, !waiting.isEmpty())) {
+            catchUp(state.unrecordedBackfills().headMap(cursor.newest(), true), nowMs);
         }
-        List<Waiting> waiting =
-                state.unrecordedBackfills().tailMap(standing.cursor().serial(), false).entrySet().stream()
-                        .map(each -> new Waiting(each.getKey(), each.getValue()))
-                        .toList();
-        // A node's copy of the timeline can be behind the log of a partition that it has just taken over.
-        boolean knowsOwners = host.timeline().timeS() >= state.timeS();
-        if (!waiting.isEmpty() && knowsOwners && (!hasFailed || nowMs >= restUntilMs)) {
-            busy = true;
-            // One entry alone, so that an event on which the job fails holds up only those after it.
-            read(
-                    hasFailed || standing.cursor().firstEventOf(waiting.get(0).serial) > 0
-                            ? waiting.subList(0, 1)
-                            : waiting,
-                    new ArrayList<>());
+        if (!busy && !waiting.isEmpty() && usualPace.isDue(nowMs, false)) {
+            start(new Turn(cursor.others(), cursor, usualPace), waiting, nowMs);
         }
     }
 
-    private void read(List<Waiting> entries, List<EventBlock> blocks) {
+    /** Starts a step for the next held bucket that the others have passed, if there is one. */
+    private void catchUp(NavigableMap<Long, Long> passed, long nowMs) {
+        BackfillCursor cursor = standing.cursor();
+        List<Integer> inTurn = cursor.held().keySet().stream()
+                .sorted(Comparator.comparing(bucket -> bucket - nextHeld, Integer::compareUnsigned))
+                .toList();
+        for (int bucket : inTurn) {
+            BackfillCursor place = cursor.of(bucket);
+            Long next = passed.higherKey(place.serial());
+            if (next != null && place.firstEventOf(next) < cursor.passedOf(next).until()) {
+                nextHeld = bucket;
+                start(new Turn(BackfillTrack.only(bucket), place, heldPace), passed.tailMap(next, true), nowMs);
+                return;
+            }
+        }
+    }
+
+    private void start(Turn turn, NavigableMap<Long, Long> waiting, long nowMs) {
+        busy = true;
+        turn.pace.begin(nowMs);
+        // After a failure it narrows down to the event on which the job fails.
+        boolean alone = turn.pace.hasFailed() || turn.place.firstEventOf(waiting.firstKey()) > 0;
+        List<Waiting> entries = waiting.entrySet().stream()
+                .map(each -> new Waiting(each.getKey(), each.getValue()))
+                .takeWhile(each -> each.serial == waiting.firstKey()
+                        || reach(turn, each.serial).isOpen())
+                .limit(alone ? 1 : STEP_ENTRIES)
+                .toList();
+        read(turn, entries, new ArrayList<>());
+    }
+
+    /** A held bucket goes no further than the others have. */
+    private EventRange reach(Turn turn, long entry) {
+        return turn.isHeld() ? standing.cursor().passedOf(entry) : EventRange.ALL;
+    }
+
+    private void read(Turn turn, List<Waiting> entries, List<EventBlock> blocks) {
         if (blocks.size() < entries.size()
                 && blocks.stream().mapToInt(EventBlock::bytes).sum() < STEP_BYTES) {
             host.read(
@@ -124,27 +167,34 @@ public final class Backfiller {
                                 .backfill()
                                 .events()
                                 .copy());
-                        read(entries, blocks);
+                        read(turn, entries, blocks);
                     },
-                    this::fail);
+                    () -> fail(turn));
         } else {
-            begin(entries, blocks);
+            begin(turn, entries, blocks);
         }
     }
 
-    private void begin(List<Waiting> entries, List<EventBlock> blocks) {
+    private void begin(Turn turn, List<Waiting> entries, List<EventBlock> blocks) {
         long from = entries.get(0).serial;
-        int firstEvent = standing.cursor().firstEventOf(from);
-        int events = countOf(blocks.get(0)) - firstEvent;
+        int mostEvents = turn.pace.mostEvents();
+        int firstEvent = turn.place.firstEventOf(from);
+        int until = reach(turn, from).until();
+        int events = Math.min(until, countOf(blocks.get(0))) - firstEvent;
         int taken = 1;
         while (taken < blocks.size() && events + countOf(blocks.get(taken)) <= mostEvents) {
             events += countOf(blocks.get(taken++));
         }
-        EventRange range =
-                new EventRange(firstEvent, events > mostEvents ? firstEvent + mostEvents : EventRange.ALL.until());
+        EventRange range = new EventRange(firstEvent, events > mostEvents ? firstEvent + mostEvents : until);
         BackfillStep step = new BackfillStep(
-                settings, host.timeline().routing(), host.deployed(), standing, blocks.subList(0, taken), range);
-        Share share = new Share(from, entries.get(taken - 1).serial, range, Math.min(events, mostEvents));
+                settings,
+                host.timeline().routing(),
+                host.deployed(),
+                standing,
+                blocks.subList(0, taken),
+                range,
+                turn.track.computed());
+        Share share = new Share(turn, from, entries.get(taken - 1).serial, range, Math.min(events, mostEvents));
         compute(step, step.parts().iterator(), share, 0);
     }
 
@@ -155,8 +205,8 @@ public final class Backfiller {
     /** @param mostBytes the rows of the largest part so far */
     private void compute(BackfillStep step, Iterator<BackfillStep.Part> parts, Share share, long mostBytes) {
         if (!parts.hasNext()) {
-            if (mostBytes < limits.rows / 2 && 2 * share.events > mostEvents) {
-                mostEvents = Math.min(MOST_EVENTS, 2 * mostEvents);
+            if (mostBytes < limits.rows / 2) {
+                share.turn.pace.grow(share.events);
             }
             offer(step, share);
             return;
@@ -168,51 +218,59 @@ public final class Backfiller {
                 chunks -> {
                     long bytes = BackfillRun.rowBytes(chunks);
                     if (bytes > limitBytes) {
-                        halve(share);
-                        goOn();
+                        share.turn.pace.halve(share.events);
+                        goOn(share.turn);
                     } else {
                         chunks.forEach(chunk -> step.add(part, chunk));
                         compute(step, parts, share, Math.max(mostBytes, bytes));
                     }
                 },
-                () -> {
-                    halve(share); // The job may be too slow for so many.
-                    askStanding();
-                });
+                () -> uncomputed(step, share));
+    }
+
+    private void uncomputed(BackfillStep step, Share share) {
+        share.turn.pace.halve(share.events); // The job may be too slow for so many.
+        if (share.events == 1
+                && !share.turn.isHeld()
+                && standing.cursor().held().size() < MOST_HELD) {
+            offer(share.turn, basis(share, BackfillTrack.hold(step.bucket()), Map.of()), List.of(), Bytes.EMPTY);
+        } else {
+            askStanding(share.turn);
+        }
     }
 
     /** A new leader may be failing on events that are recorded, or that another version is now to compute. */
-    private void askStanding() {
+    private void askStanding(Turn turn) {
         host.offer(
                 AdjustmentSlice.empty(new AdjustmentSlice.Basis(partition, 0, 0)),
                 answer -> {
                     if (answer.equals(standing)) {
-                        fail();
+                        fail(turn);
                     } else {
                         standing = answer;
-                        goOn();
+                        goOn(turn);
                     }
                 },
-                this::fail);
+                () -> fail(turn));
     }
 
-    private void halve(Share tooLarge) {
-        mostEvents = Math.max(1, tooLarge.events / 2);
+    private AdjustmentSlice.Basis basis(Share share, BackfillTrack track, Map<String, String> builds) {
+        return new AdjustmentSlice.Basis(
+                partition, share.from, share.through, share.range, standing.restatements(), builds, track);
     }
 
     private void offer(BackfillStep step, Share share) {
-        AdjustmentSlice.Basis basis = new AdjustmentSlice.Basis(
-                partition, share.from, share.through, share.range, standing.restatements(), step.builds());
+        AdjustmentSlice.Basis basis = basis(share, share.turn.track, step.builds());
         List<AdjustmentBlock> adjustments = step.finish();
         judge(
+                share.turn,
                 step,
                 step.mismatches().iterator(),
-                finding -> offer(AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, finding, limits.slice)
-                        .iterator()));
+                finding -> offer(share.turn, basis, adjustments, finding));
     }
 
     /** Finds the first mismatch that counts against the candidate, if any does. The base bills them all. */
-    private void judge(BackfillStep step, Iterator<Mismatch> left, Consumer<Bytes> finding) {
+    private void judge(Turn turn, BackfillStep step, Iterator<Mismatch> left, Consumer<Bytes> finding) {
         if (!left.hasNext()) {
             finding.accept(Bytes.EMPTY);
             return;
@@ -230,38 +288,45 @@ public final class Backfiller {
                     if (found.forbidden() > 0) {
                         finding.accept(step.finding(mismatch, found));
                     } else {
-                        judge(step, left, finding);
+                        judge(turn, step, left, finding);
                     }
                 },
-                this::fail);
+                () -> fail(turn));
     }
 
-    private void offer(Iterator<AdjustmentSlice> slices) {
+    private void offer(Turn turn, AdjustmentSlice.Basis basis, List<AdjustmentBlock> adjustments, Bytes finding) {
+        offer(
+                turn,
+                AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, finding, limits.slice)
+                        .iterator());
+    }
+
+    private void offer(Turn turn, Iterator<AdjustmentSlice> slices) {
         AdjustmentSlice slice = slices.next();
         host.offer(
                 slice,
                 answer -> {
                     standing = answer;
                     if (!slice.basis().follows(answer)) {
-                        goOn();
+                        goOn(turn);
                     } else if (slices.hasNext()) {
-                        offer(slices);
+                        offer(turn, slices);
                     } else {
-                        fail();
+                        fail(turn);
                     }
                 },
-                this::fail);
+                () -> fail(turn));
     }
 
-    private void goOn() {
+    private void goOn(Turn turn) {
         busy = false;
-        hasFailed = false;
-        host.recorded(standing.cursor().serial());
+        turn.pace.end(false);
+        host.recorded(standing.cursor());
     }
 
-    private void fail() {
+    private void fail(Turn turn) {
         busy = false;
-        hasFailed = true;
-        resting = true;
+        turn.pace.end(true);
+        nextHeld += turn.isHeld() ? 1 : 0;
     }
 }

@@ -1,6 +1,7 @@
 package dev.switchyard.core.partition;
 
 import dev.switchyard.core.Log;
+import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.partition.PartitionEntry.Barrier;
 import dev.switchyard.core.partition.PartitionEntry.Batch;
 import dev.switchyard.core.timeline.Advance;
@@ -12,7 +13,7 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
 import java.util.ArrayDeque;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +34,16 @@ public final class PartitionLeader {
     private static final int MAX_UNAPPLIED_BATCHES = 64;
     private static final int SPARE_LISTS = 4;
     private static final int MAX_UNRECORDED_BACKFILLS = 1024;
+    /** With those that only a held bucket has yet to pass. Every bookmark lists them. */
+    private static final int MAX_KEPT_BACKFILLS = 16 * 1024;
+
     private static final long ANSWER_WITHIN_MS = 3_000;
     private static final long START_OVER_AFTER_MS = 30_000;
     private static final long BARRIER_RETRY_MS = 100;
 
     private final LogReader applied;
     private final Supplier<Admission> admissions;
-    private final Set<Long> unrecorded;
+    private final NavigableSet<Long> unrecorded;
     private final Log log;
     private final ArrayDeque<Draft> inFlight = new ArrayDeque<>();
     private long nonce;
@@ -66,8 +70,10 @@ public final class PartitionLeader {
     private long epoch;
     private long trimS;
     private long recordedThrough;
+    private long passedThrough;
 
-    PartitionLeader(LogReader applied, Supplier<Admission> admissions, Set<Long> unrecorded, Log log, long nonce) {
+    PartitionLeader(
+            LogReader applied, Supplier<Admission> admissions, NavigableSet<Long> unrecorded, Log log, long nonce) {
         this.applied = applied;
         this.admissions = admissions;
         this.unrecorded = unrecorded;
@@ -134,7 +140,9 @@ public final class PartitionLeader {
         if (intake == Intake.LIVE) {
             return Verdict.TOO_LATE;
         }
-        return unrecorded.size() < MAX_UNRECORDED_BACKFILLS ? Verdict.ADJUSTED : Verdict.UNKNOWN;
+        boolean hasRoom = unrecorded.size() < MAX_KEPT_BACKFILLS
+                && unrecorded.tailSet(passedThrough, false).size() < MAX_UNRECORDED_BACKFILLS;
+        return hasRoom ? Verdict.ADJUSTED : Verdict.UNKNOWN;
     }
 
     /**
@@ -189,9 +197,10 @@ public final class PartitionLeader {
         trimS = Math.max(trimS, logTimeS);
     }
 
-    /** Tells every replica that the ledger has the backfills up to this serial. The next batch carries it. */
-    public void recordedBackfills(long serial) {
-        recordedThrough = Math.max(recordedThrough, serial);
+    /** Tells every replica that the ledger has the backfills up to this cursor. The next batch carries it. */
+    public void recordedBackfills(BackfillCursor cursor) {
+        recordedThrough = Math.max(recordedThrough, cursor.wholeThrough());
+        passedThrough = Math.max(passedThrough, cursor.serial());
     }
 
     private void append(Admission judged, @Nullable Advance advance, long nowMs) {

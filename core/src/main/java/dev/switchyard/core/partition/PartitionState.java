@@ -331,7 +331,7 @@ public final class PartitionState {
         leader = new PartitionLeader(
                 reader,
                 () -> new Admission(settings, reader.routing().logs(settings), partition, key, identities, room),
-                unrecordedBackfills().keySet(),
+                unrecordedBackfills().navigableKeySet(),
                 log,
                 nonce);
         return leader;

@@ -156,7 +156,7 @@ public final class Computation implements LogReader.Listener {
     public void backfilled(long serial, BlockReader event) {
         Task.Scope audit = task.audit();
         if (audit != null && serial <= audit.backfilled().newest()) {
-            process(audit.backfilled().recordedOf(serial).of(event), true);
+            audit.backfilled().recordedOf(serial, event).forEach(range -> process(range.of(event), true));
         }
     }
 
@@ -168,7 +168,8 @@ public final class Computation implements LogReader.Listener {
         if (task.lane().role() == Lane.Role.SHADOW && reader.timeS() >= settings.closesAtS(window)) {
             return BucketSet.NONE; // Shadows are compared as of the close.
         }
-        return reader.routing().share(task.lane(), window.startS(), settings);
+        BucketSet share = reader.routing().share(task.lane(), window.startS(), settings);
+        return task.buckets().equals(BucketSet.ALL) ? share : share.intersection(task.buckets());
     }
 
     @Override

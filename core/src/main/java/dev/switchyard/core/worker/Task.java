@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt differs from every other run's
  * @param audit if set, the run computes this instead of the lane's own share
  * @param events which of each block's it computes; fewer than all only for a part of a backfill
+ * @param buckets it computes no others; fewer than all only for a backfill
  */
 public record Task(
         Lane lane,
@@ -21,9 +22,10 @@ public record Task(
         long cursorS,
         long attempt,
         @Nullable Scope audit,
-        EventRange events) {
+        EventRange events,
+        BucketSet buckets) {
     public Task(Lane lane, int partition, long cursorS, long attempt, @Nullable Scope audit) {
-        this(lane, partition, cursorS, attempt, audit, EventRange.ALL);
+        this(lane, partition, cursorS, attempt, audit, EventRange.ALL, BucketSet.ALL);
     }
 
     /**

@@ -36,6 +36,7 @@ import dev.switchyard.core.worker.Computation;
 import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.job.Aggregate;
+import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -49,12 +50,14 @@ import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -62,6 +65,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 /** One log, one ledger, and a stock job that makes 20 KB of rows from each event of a few bytes. */
@@ -82,6 +87,9 @@ class BackfillerTest implements Backfiller.Host {
     private long attempts;
     private long nowMs;
     private long recorded;
+    private int meterCount = METERS;
+    /** The job throws on their events. */
+    private final Set<String> poisoned = new HashSet<>();
 
     BackfillerTest() {
         append(new PartitionEntry.Barrier(0));
@@ -114,18 +122,106 @@ class BackfillerTest implements Backfiller.Host {
     void aReplayCountsJustTheEventsOfAnEntryThatAreRecorded() {
         backfill(200);
         runUntil(() -> book.view().cursor(0).events() > 0);
-        BackfillCursor cursor = book.view().cursor(0);
-        append(new PartitionEntry.Batch(
-                0, 2, 0, 0, timeline.withTick(NOW_S + 1).after(NOW_S, 1), List.of(), EventBlock.EMPTY, Backfill.NONE));
+
+        assertThat(book.view().cursor(0).events()).isLessThan(200);
+        assertThatAReplayCountsWhatIsRecorded();
+    }
+
+    @Test
+    void otherTenantsPassAnEventOnWhichTheJobFailsAndAPatchBillsTheRestOnce() {
+        meterCount = 1;
+        poisoned.add("poison");
+        backfill(List.of("a", "poison", "b"));
+        backfill(List.of("poison", "b"));
+
+        runUntil(() -> billed().equals(Map.of("a", 1L, "b", 2L)));
+        leader = newLeader();
+        backfill(List.of("c"));
+        runUntil(() -> billed().containsKey("c"));
+        assertThat(recorded).as("the log must keep the held events").isZero();
+        assertThatAReplayCountsWhatIsRecorded();
+
+        poisoned.clear();
+        runUntil(this::isDone);
+        List.copyOf(offered).forEach(again -> book.take(again, NOW_S, 0));
+        assertThat(billed()).isEqualTo(Map.of("a", 1L, "b", 2L, "c", 1L, "poison", 2L));
+        assertThat(book.view().cursor(0).held()).isEmpty();
+    }
+
+    @Test
+    void aJobThatFailsForEveryoneHasFewBucketsHeldAndLosesNothing() {
+        meterCount = 1;
+        IntStream.range(0, 100).forEach(i -> poisoned.add("tenant-" + i));
+        backfill(List.copyOf(poisoned));
+
+        runUntil(() -> nowMs > 150_000);
+        assertThat(book.view().cursor(0).held()).hasSize(64);
+
+        poisoned.clear();
+        runUntil(this::isDone);
+        assertThat(billed().values()).hasSize(100).containsOnly(1L);
+    }
+
+    @RepeatedTest(10)
+    void eachEventCountsOnceWhileFailuresComeAndGoLeadersOverlapAndOffersAreRepeated(RepetitionInfo repetition) {
+        SplittableRandom random = new SplittableRandom(repetition.getCurrentRepetition());
+        meterCount = 1;
+        Map<String, Long> sent = new TreeMap<>();
+        Backfiller deposed = leader;
+        for (int step = 0; step < 1_500; step++) {
+            String tenant = "t" + random.nextInt(6);
+            switch (step == 0 ? 0 : random.nextInt(60)) {
+                case 0 -> {
+                    List<String> tenants = random.ints(1 + random.nextInt(12), 0, 6)
+                            .mapToObj(i -> "t" + i)
+                            .toList();
+                    tenants.forEach(each -> sent.merge(each, 1L, Long::sum));
+                    backfill(tenants);
+                }
+                case 1 -> poisoned.add(tenant);
+                case 2 -> poisoned.remove(tenant);
+                case 3 -> {
+                    deposed = leader;
+                    leader = newLeader();
+                }
+                case 4, 5, 6 -> deposed.poll(state, nowMs);
+                case 7 -> offered.forEach(again -> book.take(again, NOW_S, 0));
+                case 8 -> assertThatAReplayCountsWhatIsRecorded();
+                default -> runAStep();
+            }
+        }
+        poisoned.clear();
+        runUntil(() -> calls.isEmpty() && isDone());
+        assertThat(billed()).isEqualTo(sent);
+    }
+
+    private Map<String, Long> billed() {
+        return adjustments().stream().collect(Collectors.toMap(Adjustment::tenant, Adjustment::count, Long::sum));
+    }
+
+    private void assertThatAReplayCountsWhatIsRecorded() {
+        BackfillCursor cursor = BackfillCursor.read(
+                new Decoder(book.view().cursor(0).write(new Encoder()).bytes()));
+        List<Bytes> entries = new ArrayList<>(log);
+        entries.add(new PartitionEntry.Batch(
+                        0,
+                        log.size() - 1,
+                        0,
+                        0,
+                        timeline.withTick(NOW_S + 1).after(NOW_S, 1),
+                        List.of(),
+                        EventBlock.EMPTY,
+                        Backfill.NONE)
+                .encode());
 
         Task task = new Task(Lane.owner("v1"), 0, 0, 0, new Task.Scope(WINDOW, BucketSet.ALL, cursor, false));
-        List<Bytes> rows = chunks("v1", task, Checkpoint.START, log).stream()
+        List<Bytes> rows = chunks("v1", task, Checkpoint.START, entries, Set.of()).stream()
                 .flatMap(chunk -> chunk.blocks().stream().map(Commit.Block::rows))
                 .toList();
 
-        assertThat(cursor.events()).isLessThan(200);
-        assertThat(Row.merged(rows).stream().map(Row::tenant).collect(Collectors.toSet()))
-                .isEqualTo(adjustments().stream().map(Adjustment::tenant).collect(Collectors.toSet()));
+        Map<String, Long> replayed =
+                Row.merged(rows).stream().collect(Collectors.toMap(Row::tenant, Row::count, Long::sum));
+        assertThat(replayed).isEqualTo(billed());
     }
 
     @Test
@@ -208,11 +304,15 @@ class BackfillerTest implements Backfiller.Host {
 
     private void runUntil(BooleanSupplier reached) {
         for (int step = 0; step < 2_000 && !reached.getAsBoolean(); step++) {
-            nowMs += 100;
-            leader.poll(state, nowMs);
-            Optional.ofNullable(calls.poll()).ifPresent(Runnable::run);
+            runAStep();
         }
         assertThat(reached.getAsBoolean()).isTrue();
+    }
+
+    private void runAStep() {
+        nowMs += 100;
+        leader.poll(state, nowMs);
+        Optional.ofNullable(calls.poll()).ifPresent(Runnable::run);
     }
 
     private List<Adjustment> adjustments() {
@@ -227,10 +327,13 @@ class BackfillerTest implements Backfiller.Host {
 
     /** Each event has a tenant of its own. */
     private void backfill(int count) {
+        backfill(IntStream.range(0, count).mapToObj(i -> log.size() + "-" + i).toList());
+    }
+
+    private void backfill(List<String> tenants) {
         long timeNanos = EventFormat.nanos(WINDOW.startS(), 0);
-        List<RandomEvents.Sample> events = IntStream.range(0, count)
-                .mapToObj(i ->
-                        new RandomEvents.Sample(log.size() + "-" + i, "m", "s", "1", timeNanos, BigDecimal.ONE, ""))
+        List<RandomEvents.Sample> events = tenants.stream()
+                .map(tenant -> new RandomEvents.Sample(tenant, "m", "s", "1", timeNanos, BigDecimal.ONE, ""))
                 .toList();
         EventBlock block = RandomEvents.block(new BlockWriter(KEY), events, true, new Fingerprints());
         append(new PartitionEntry.Batch(
@@ -243,15 +346,27 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     /** Each version multiplies by its number. */
-    private static List<Commit> chunks(String version, Task task, Checkpoint from, List<Bytes> entries) {
-        String meters = IntStream.range(0, METERS)
+    private List<Commit> chunks(String version, Task task, Checkpoint from, List<Bytes> entries, Set<String> failing) {
+        String meters = IntStream.range(0, meterCount)
                 .mapToObj(i -> "{\"type\":\"m\",\"name\":\"" + i + "x".repeat(1_000) + "\"}")
                 .collect(Collectors.joining(",", "[", "]"));
         StockJob job = new StockJob();
         job.configure(Map.of("meters", meters, "scale", version.substring(1)));
         List<Commit> chunks = new ArrayList<>();
-        Computation computation =
-                new Computation(SETTINGS, task, from, job, version + "-b0", Computation.CHUNK_BYTES, chunks::add);
+        Job picky = (event, out) -> {
+            if (failing.contains(event.tenant())) {
+                throw new UnsupportedOperationException("no such plan");
+            }
+            job.process(event, out);
+        };
+        Computation computation = new Computation(
+                SETTINGS,
+                task,
+                from,
+                failing.isEmpty() ? job : picky,
+                version + "-b0",
+                Computation.CHUNK_BYTES,
+                chunks::add);
         IntStream.range(0, entries.size()).forEach(index -> computation.apply(index, entries.get(index)));
         return chunks;
     }
@@ -278,7 +393,12 @@ class BackfillerTest implements Backfiller.Host {
 
     @Override
     public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Runnable failed) {
-        calls.add(() -> chunks.accept(chunks(run.version(), run.task(), run.from(), run.entries())));
+        try {
+            List<Commit> made = chunks(run.version(), run.task(), run.from(), run.entries(), poisoned);
+            calls.add(() -> chunks.accept(made));
+        } catch (UnsupportedOperationException e) {
+            calls.add(failed);
+        }
     }
 
     @Override
@@ -298,8 +418,8 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     @Override
-    public void recorded(long serial) {
-        recorded = serial;
+    public void recorded(BackfillCursor cursor) {
+        recorded = cursor.wholeThrough();
     }
 
     private static final class Store implements SortedStore {

@@ -1,6 +1,7 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +43,7 @@ final class BackfillFeeder implements Backfiller.Host {
     /** Most backfills are recorded sooner, and then no entry needs reading. */
     private static final long LOOK_AFTER_MS = 300;
 
-    private record Waiter(long serial, CompletableFuture<Void> recorded) {}
+    private record Waiter(long serial, ToLongFunction<BackfillCursor> reached, CompletableFuture<Void> recorded) {}
 
     private final int partition;
     private final LocalLog source;
@@ -51,7 +53,7 @@ final class BackfillFeeder implements Backfiller.Host {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Set<Lane> stuck = new HashSet<>();
     private final WaitingBuckets waitingBuckets;
-    private long recordedSerial;
+    private BackfillCursor cursor = BackfillCursor.START;
     private boolean closed;
 
     BackfillFeeder(int partition, LocalLog source, Partitions.Shared node, PartitionLeader leader) {
@@ -71,22 +73,39 @@ final class BackfillFeeder implements Backfiller.Host {
 
     /** Completes the future once the ledger has every backfill that is in the log now, or only a bucket's. It may never. */
     void whenRecorded(OptionalInt bucket, CompletableFuture<Void> recorded) {
-        NavigableSet<Long> unrecorded = source.state().unrecordedBackfills().navigableKeySet();
-        if (unrecorded.isEmpty() || unrecorded.last() <= recordedSerial) {
-            recorded.complete(null);
-        } else {
-            waiters.removeIf(waiter -> waiter.recorded.isDone());
-            Waiter waiter = new Waiter(unrecorded.last(), recorded);
-            waiters.add(waiter);
+        Waiter waiter =
+                await(at -> bucket.isPresent() ? at.of(bucket.getAsInt()).serial() : at.wholeThrough(), recorded);
+        if (!recorded.isDone()) {
             bucket.ifPresent(only -> source.loop().after(LOOK_AFTER_MS, () -> excuse(only, waiter)));
         }
+    }
+
+    /** Likewise, for all the buckets that are not held. */
+    void whenPassed(CompletableFuture<Void> passed) {
+        await(BackfillCursor::serial, passed);
+    }
+
+    private Waiter await(ToLongFunction<BackfillCursor> reached, CompletableFuture<Void> recorded) {
+        NavigableSet<Long> unrecorded = source.state().unrecordedBackfills().navigableKeySet();
+        Waiter waiter = new Waiter(unrecorded.isEmpty() ? 0 : unrecorded.last(), reached, recorded);
+        waiters.add(waiter);
+        answerWaiters();
+        return waiter;
+    }
+
+    private void answerWaiters() {
+        List.copyOf(waiters).stream()
+                .filter(waiter -> waiter.serial <= waiter.reached.applyAsLong(cursor))
+                .forEach(waiter -> waiter.recorded.complete(null));
+        waiters.removeIf(waiter -> waiter.recorded.isDone());
     }
 
     /** One tenant's stuck backfill must not keep the others from their invoices. */
     private void excuse(int bucket, Waiter waiter) {
         if (!closed && !waiter.recorded.isDone()) {
-            Map<Long, Long> waiting = new TreeMap<>(
-                    source.state().unrecordedBackfills().subMap(recordedSerial, false, waiter.serial, true));
+            Map<Long, Long> waiting = new TreeMap<>(source.state()
+                    .unrecordedBackfills()
+                    .subMap(cursor.of(bucket).serial(), false, waiter.serial, true));
             waitingBuckets.completeIfAbsent(bucket, waiting.entrySet().iterator(), waiter.recorded);
         }
     }
@@ -165,17 +184,16 @@ final class BackfillFeeder implements Backfiller.Host {
     }
 
     @Override
-    public void recorded(long serial) {
-        // While a stuck event's entry is halved, its other parts get through, and the report must stay.
-        if (serial > recordedSerial) {
-            recordedSerial = serial;
-            leader.recordedBackfills(serial);
-            waitingBuckets.forgetThrough(serial);
+    public void recorded(BackfillCursor moved) {
+        // While other events get past a stuck one, the report must stay.
+        if (moved.wholeThrough() > cursor.wholeThrough()
+                || !moved.held().keySet().containsAll(cursor.held().keySet())) {
             clearFailures();
         }
-        while (!waiters.isEmpty() && waiters.element().serial <= serial) {
-            waiters.remove().recorded.complete(null);
-        }
+        cursor = moved;
+        leader.recordedBackfills(moved);
+        waitingBuckets.forgetThrough(moved.serial());
+        answerWaiters();
         poll();
     }
 

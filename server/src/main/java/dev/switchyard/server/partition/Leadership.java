@@ -15,7 +15,6 @@ import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.ReplicaLog;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -91,8 +90,8 @@ final class Leadership implements CommitLine.Subscriber {
         return unanswered.drain();
     }
 
-    void whenRecorded(OptionalInt bucket, CompletableFuture<Void> recorded) {
-        backfills.whenRecorded(bucket, recorded);
+    BackfillFeeder backfills() {
+        return backfills;
     }
 
     void applied(long previousIndex, long index, Bytes entry) {

@@ -26,12 +26,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -362,8 +362,8 @@ final class PartitionMachine implements ReplicatedMachine {
         });
     }
 
-    /** Completes once the ledger has every backfill that is in the log now, or only a bucket's. It may never. */
-    CompletableFuture<Void> whenRecorded(OptionalInt bucket) {
+    /** Has a leader's feeder complete the result. It may never. */
+    CompletableFuture<Void> whenBackfills(BiConsumer<BackfillFeeder, CompletableFuture<Void>> await) {
         CompletableFuture<Void> recorded = new CompletableFuture<>();
         // A leader that was deposed while frozen would not know of later backfills.
         replica.confirmLeading()
@@ -371,7 +371,7 @@ final class PartitionMachine implements ReplicatedMachine {
                         () -> {
                             Leadership leading = leadership;
                             if (leading != null) {
-                                leading.whenRecorded(bucket, recorded);
+                                await.accept(leading.backfills(), recorded);
                             }
                         },
                         loop);

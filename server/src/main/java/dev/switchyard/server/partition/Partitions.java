@@ -43,6 +43,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -202,7 +203,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                         : CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED)))
                 .thenCompose(verdicts -> IntStream.range(0, verdicts.codes().length)
                                 .anyMatch(event -> verdicts.get(event) == Verdict.ADJUSTED)
-                        ? whenRecorded(partition)
+                        ? whenBackfills(partition, BackfillFeeder::whenPassed)
                                 .completeOnTimeout(null, RECORDING_WAIT_MS, TimeUnit.MILLISECONDS)
                                 .thenApply(recorded -> verdicts)
                         : CompletableFuture.completedFuture(verdicts));
@@ -266,8 +267,13 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     /** With a bucket, only that one's backfills count. */
     public CompletableFuture<Void> whenRecorded(int partition, OptionalInt bucket) {
+        return whenBackfills(partition, (feeder, recorded) -> feeder.whenRecorded(bucket, recorded));
+    }
+
+    private CompletableFuture<Void> whenBackfills(
+            int partition, BiConsumer<BackfillFeeder, CompletableFuture<Void>> await) {
         PartitionMachine machine = machines.get(partition);
-        return machine == null ? new CompletableFuture<>() : machine.whenRecorded(bucket);
+        return machine == null ? new CompletableFuture<>() : machine.whenBackfills(await);
     }
 
     /** See {@link PartitionMachine#dueS}. */

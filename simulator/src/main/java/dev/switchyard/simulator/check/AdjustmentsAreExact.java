@@ -85,8 +85,10 @@ public final class AdjustmentsAreExact {
 
     private Map<Cell, List<Usage>> newlyCovered(int partition) {
         Map<Cell, List<Usage>> cells = new LinkedHashMap<>();
-        BackfillCursor cursor = book.view().cursor(partition);
+        BackfillCursor all = book.view().cursor(partition);
         for (AcceptedEvents.Backfilled each : events.backfilled()) {
+            BackfillCursor cursor =
+                    all.of(Partitioner.bucket(each.event().identity().tenant()));
             boolean covered = each.serial() <= cursor.serial() || each.place() < cursor.firstEventOf(each.serial());
             if (each.partition() == partition && covered && billed.add(each)) {
                 for (long sizeS : settings.windowsS()) {

@@ -1,6 +1,7 @@
 package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
@@ -154,8 +155,8 @@ final class BackfillHost implements Backfiller.Host {
     }
 
     @Override
-    public void recorded(long index) {
-        leader.recordedBackfills(index);
+    public void recorded(BackfillCursor cursor) {
+        leader.recordedBackfills(cursor);
         poll();
     }
 }
