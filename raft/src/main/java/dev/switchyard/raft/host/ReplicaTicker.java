@@ -145,7 +145,9 @@ final class ReplicaTicker {
     private List<String> troubles() {
         String damaged = engine.snapshots().damagedFile();
         Stream<String> snapshot = Stream.ofNullable(damaged)
-                .map(file -> "waits for a peer's snapshot, since " + file + " is damaged in its own");
+                .map(
+                        file -> "waits for a peer's snapshot, since " + file + " is damaged in its own. If no peer has"
+                                + " a sound one, stop the node and put back a good copy of that file, or restore a backup into a new cluster");
         return Stream.concat(snapshot, replica.troubles().all().stream()).toList();
     }
 
