@@ -36,7 +36,7 @@ so the delays below are rough. A bystander tenant sent 50 events a second, and i
 **The backlog.** I first wanted to hold `adjusted` back until the ledger had the adjustment, which would also cover `usage`.
 But a resend's `duplicate` would have to wait too, and a source that always backfills would then stop behind a stuck job.
 So readers that make invoices ask instead. `usage` asks too, but only the logs that can hold its tenant, and only for a reply that would say
-`sealed`. It answers 503, since "pending" after "sealed" would be a read that goes backward. One stuck backfill so refuses sealed spans to all of that log's tenants.
+`sealed`. It answers 503, since "pending" after "sealed" would be a read that goes backward.
 
 **The spill.** Committing early would be simpler, but the log alone must decide what a commit covers. A patched build
 makes other rows, would commit at other ticks, and so would count events twice or never.

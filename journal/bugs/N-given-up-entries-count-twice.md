@@ -12,9 +12,13 @@ A snapshot's last file can itself reach past the snapshot, if it was merged or f
 lost right back to its snapshot still forgot its first new events: 20 of 20 on a real cluster. Now no start believes a snapshot beyond its index. A replica that lacks such a file of its own takes
 a copy whose header ends there, and the log gives the rest.
 
-**Cost.** One file is copied when a snapshot is installed, and the log is replayed from the snapshot. If that very file is damaged in all three snapshots, its copy enters no new one, so the log is not trimmed until the file expires.
+The lost events in that one file were still called duplicates, since a file does not say which entry brought an identity. So a store is now told of every checkpoint, the only places
+where a log is trimmed, and joins no files across one. A snapshot also leaves out a file that follows empty generations and has only later identities. On a real cluster, 20 lost events were all duplicates before, and all counted after.
 
-**Left.** The lost events in that one file stay duplicates. A file does not say which entry brought an identity, and the log that did is gone. Trimming only between files
-would hold the log back for as long as a merged file spans, and was not tried. `LongMemoryTest.aSnapshotsFileThatReachesPastALostLogStillCallsTheLostEventsDuplicates` is expected to fail.
+**Cost.** A log has up to 40 more identity files. Files that an older release joined may lie across checkpoints, and a replica with room does not trim there, so its log can
+reach twice its retention once. A file that does reach past a snapshot is copied when that is installed. If that very file is damaged in all three snapshots, its copy enters no new one, so the log is not trimmed until the file expires.
 
-**Tests.** In `LongMemoryTest`, `whatALogHasLostIsDroppedSoThatOtherEventsCanHaveItsIndexes` and `aSnapshotsFileThatReachesPastALostLogHidesNoNewIdentitiesFromLaterStartsOrOtherReplicas`. `LastCopyTest` for what the machine is told.
+**Limit.** A snapshot that an older release took can still hold later identities, until the next one replaces it. So can one that a disk short of room takes inside such a joined file.
+
+**Tests.** In `LongMemoryTest`, `whatALogHasLostIsDroppedSoThatOtherEventsCanHaveItsIndexes`, `aSnapshotsFileThatReachesPastALostLogHidesNoNewIdentitiesFromLaterStartsOrOtherReplicas` and
+`aLogThatIsLostBackToItsSnapshotCallsNoLostEventADuplicate`. `LastCopyTest` for what the machine is told.
