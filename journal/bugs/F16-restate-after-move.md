@@ -6,10 +6,8 @@ Found by the tester of the operator's tools, a model.
 
 **Cause.** The window counted as the new cluster's own, since the old one had not sealed it, though its backfilled events were in the old cluster's log.
 
-**Fix.** If the backup has any adjustment, every window that had opened when it was taken counts as restored, which `restate` and `audit` refuse.
+**Fix.** A restatement keeps the adjustments that a backup brought.
 
-**A first try** went by the backup's time alone. A tester, a model, showed that after a jump of the old clocks this barred the new cluster's own windows until then. The founding now bounds it.
+**Earlier tries** refused every window that had opened when the backup was taken. After a jump of the old clocks that barred the new cluster's own windows, and it always [barred the window of the move](N-moved-window-cannot-be-restated.md).
 
-**Cost.** The few windows that are open during such a move cannot be audited or restated.
-
-**Test.** `RestoreTest.anOpenWindowThatTheOldClusterMayHaveAdjustedIsNotThisClustersOwn`.
+**Test.** `RecountTest` and `PlannedMoveTest`.

@@ -9,6 +9,4 @@
 **Fix.** Its first record carries them, as of its last adjustment. `backup` and `restore` name the spans, `--nothing-lost` is refused, and the new cluster refuses to invoice them until `restate --abandon`.
 It lacks the events to finish them. Refusing the backup was the other way, but a cluster with a stuck correction needs its backup as much as any.
 
-**Not a bug.** A backup also does not say which version a span was restated with. That only decides who computes later backfills, and a restored cluster refuses any for a time up to the old one's last event, since it may have counted. Its version names also start again.
-
 **Test.** `RestoreTest.correctionsThatWereUnfinishedInTheBackupStaySoUntilTheyAreAbandoned`.

@@ -7,8 +7,7 @@ and after a stuck candidate had owned its first small one.
 
 **Cause.** An incomplete window was divided only if its first smallest window was restored and kept.
 
-**Fix.** The node looks at every window of the next size, and so on down. It divides if a restored one comes before an incomplete one, or if the large window has no rows of its own.
-Restored ones after the last incomplete one are the own windows of an earlier cluster, whose large window holds their events and any recompute.
+**Fix.** The node looks at every window of the next size, and so on down. It divides if one of them was sealed by an earlier cluster than [the one that made the large window](N-second-restore-forgets-corrections.md).
 
 **Cost.** A read with `incomplete=true` asks the ledger once more for each incomplete large window.
 

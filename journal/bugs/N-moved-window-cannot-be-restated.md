@@ -1,11 +1,16 @@
-# The large window of a planned move cannot be restated
+# The large window of a planned move could not be restated
 
 **Found by** a tester of restores, a model, by reading. A script then showed it.
 
-**How it shows.** After `restore --nothing-lost` of a backup with an adjustment, `restate` refuses the large window of the move as restored, and the new cluster's small ones in it as a cut. The invoice keeps 1,000 where 1 is right.
+**How it showed.** After `restore --nothing-lost`, `restate` refused the large window of the move as restored, and the new cluster's small ones in it as a cut. The invoice kept 1,000 where 1 was right.
 
-**Cause.** A window that began before the backup may have inherited adjustments, so it counts as restored even if it has none. A span may cut only an [incomplete window](N-first-large-window-cannot-be-restated.md).
+**Cause.** There were two. If the backup had any adjustment, the window counted as restored, [lest restating cancel one](F16-restate-after-move.md). And with no adjustment at all, one empty small window that the old cluster had sealed in it barred the span.
 
-**Still open.** No fix was tried, for lack of time. Allowing the cut alone would leave the correction out of a final invoice, so periods would also have to read that window from its small ones.
+**Fix.** A restatement keeps what a backup brought, and computes only this cluster's events again. The window is then the new cluster's own, and `restate` takes the restored small ones in it too, which may have this cluster's backfills.
+The refusal of windows that a cluster with jumped clocks had backfilled is no longer needed.
 
-**Test.** `system-tests/known-issues/moved_window_cannot_be_restated.py` is expected to fail.
+**Not chosen.** Reading the window from its small ones. The feed has the large window, so a sink would have disagreed with `export`.
+
+**Cost.** The old cluster's backfills in that window stay as its build computed them.
+
+**Test.** `PlannedMoveTest` and `RecountTest`.

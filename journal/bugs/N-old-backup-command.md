@@ -6,7 +6,7 @@ Found by the second tester of the operator's tools, a model.
 
 **Cause.** The command builds the file's first record from the fields that it knows, so the file did not even say that adjustments were missing. 0.3's command would likewise drop a recompute's holds.
 
-**Fix.** The command names its format when it asks for windows, and a call without it is refused if the history has adjustments or holds.
+**Fix.** The command names its format when it asks for windows, and a call without it is refused if the history has adjustments, holds or an earlier cluster.
 
 **Not chosen.** Refusing `/v1/backup` itself, which `sink postgres` also reads.
 

@@ -8,8 +8,8 @@ And the old cluster took a backfill for a time that had not really come. Restati
 **Cause.** A backup from after the founding is refused by its time, and a jump turns that check off. Restating knew an inherited window only by its start.
 
 **Fix.** After a jump, `restore` looks at the file's windows instead. It refuses if one with rows has begun by now, and the new cluster would call it complete. A cluster that is founded afresh takes that file.
-`restate` is refused if one of its windows has an adjustment that came from the backup.
+`restate` keeps the adjustments that came from the backup.
 
 **Cost.** If senders' clocks jumped too, a restore can be refused while real time passes through the windows that they filled.
 
-**Tests.** `BackupCommandsTest.afterAJumpAClusterThatWasFoundedBefore...` and `RestateBoundsTest`.
+**Tests.** `BackupCommandsTest.afterAJumpAClusterThatWasFoundedBefore...` and `RecountTest`.

@@ -255,7 +255,7 @@ public final class Node implements AutoCloseable {
         routes.add(new LateBilling(ingest.refusals(), ingest::backfillRefused).route());
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
-        routes.add(new AdjustedRowsRoute(ledger, settings, control::timeline).route(reads));
+        routes.add(new AdjustedRowsRoute(ledger, settings).route(reads));
         keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port, connections);
     }

@@ -2,6 +2,7 @@ package dev.switchyard.core.backup;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Settings;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param completeFromS windows that start earlier may lack events that were lost with the cluster before this one
  * @param clusterId of an earlier cluster, unless an old release restored it; null for a backup's own
  * @param foundedS of an earlier cluster, as in {@link History}; otherwise 0
+ * @param corrections null if the backup does not say, as in releases up to 0.3
  */
 public record Era(
         long timeS,
@@ -29,7 +31,19 @@ public record Era(
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Map<String, Long>> holds,
         long completeFromS,
         @Nullable String clusterId,
-        long foundedS) {
+        long foundedS,
+        @Nullable Corrections corrections) {
+    /**
+     * With the routing, this decides how an invoice reads the incomplete windows that the cluster sealed.
+     *
+     * @param inheritedPosition the last adjustment that a restore had brought it
+     */
+    public record Corrections(long inheritedPosition, List<Restaters.Span> restaters) {
+        public Corrections {
+            restaters = List.copyOf(restaters);
+        }
+    }
+
     public Era {
         if (routing.epochs().isEmpty()
                 || !routing.epochs().stream()
@@ -40,16 +54,21 @@ public record Era(
     }
 
     public Era(long timeS, Routing routing, Map<String, Long> committedS, long completeFromS) {
-        this(timeS, routing, committedS, Map.of(), completeFromS, null, 0);
+        this(timeS, routing, committedS, Map.of(), completeFromS, null, 0, null);
     }
 
     public Era of(String cluster, long clusterFoundedS) {
-        return new Era(timeS, routing, committedS, holds, completeFromS, cluster, clusterFoundedS);
+        return new Era(timeS, routing, committedS, holds, completeFromS, cluster, clusterFoundedS, corrections);
+    }
+
+    Era with(Corrections made) {
+        return new Era(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, made);
     }
 
     /** Without whatever it had sealed after that time. */
     public Era until(long latestS) {
-        return new Era(Math.min(timeS, latestS), routing, committedS, holds, completeFromS, clusterId, foundedS);
+        return new Era(
+                Math.min(timeS, latestS), routing, committedS, holds, completeFromS, clusterId, foundedS, corrections);
     }
 
     public boolean hadSealed(Window window, Settings settings) {

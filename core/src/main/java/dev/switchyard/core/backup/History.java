@@ -1,5 +1,6 @@
 package dev.switchyard.core.backup;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -26,6 +27,13 @@ public record History(List<Era> eras, long position, Map<Long, Long> keptFromS, 
         boolean sameFounding =
                 earlier.foundedS == 0 ? earlier.newest().timeS() >= foundedS : earlier.foundedS == foundedS;
         return sameFounding && earlier.position <= position;
+    }
+
+    /** With the corrections of its own cluster. */
+    public History with(Era.Corrections corrections) {
+        List<Era> all = new ArrayList<>(eras);
+        all.set(all.size() - 1, newest().with(corrections));
+        return new History(all, position, keptFromS, unsealed, foundedS);
     }
 
     public Era newest() {

@@ -234,7 +234,7 @@ final class Progress {
     }
 
     Era era(long completeFromS) {
-        return new Era(timeS, routing, sealedS(), new TreeMap<>(holds), completeFromS, null, 0);
+        return new Era(timeS, routing, sealedS(), new TreeMap<>(holds), completeFromS, null, 0, null);
     }
 
     void write(Encoder out) {

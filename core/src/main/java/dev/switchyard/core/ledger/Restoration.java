@@ -98,15 +98,7 @@ final class Restoration {
         if (!isAwaited() && window.startS() < (era == null ? completeFromS() : era.completeFromS())) {
             return Origin.INCOMPLETE;
         }
-        return era == null && !mayHaveInheritedAdjustments(window) ? Origin.OWN : Origin.RESTORED;
-    }
-
-    /** A window can be backfilled before it seals, and the events behind those adjustments stayed in the old cluster. */
-    private boolean mayHaveInheritedAdjustments(Window window) {
-        Start start = parser.start();
-        return start != null
-                && start.adjustedThrough() > 0
-                && window.startS() <= Math.min(start.history().newest().timeS(), progress.firstTickS());
+        return era == null ? Origin.OWN : Origin.RESTORED;
     }
 
     long inheritedPosition() {

@@ -22,10 +22,13 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.partition.Replay;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -33,7 +36,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds how some sealed windows, computed again by one build, differ from their adjusted totals. It blocks its thread. */
+/**
+ * Finds how some sealed windows, computed again by one build, differ from their adjusted totals. Rows and adjustments from a
+ * backup stay as they are, since their events are not here. It blocks its thread.
+ */
 final class Recount {
     private static final int LEAST_ADJUSTMENT_BYTES = 24 << 20;
 
@@ -48,10 +54,11 @@ final class Recount {
     private final Build build;
     private final boolean onlyBackfills;
     private final Predicate<String> meters;
+    private final Map<Window, Origin> origins = new HashMap<>();
+    private final Set<Window> restored = new HashSet<>();
 
     /**
-     * @param mended if set, only the backfills of these meters are computed again. The windows' own rows, and adjustments
-     *     from a backup, are taken as they are.
+     * @param mended if set, only the backfills of these meters are computed again. The windows' own rows are taken as they are.
      */
     Recount(
             Restatement.Services node,
@@ -110,10 +117,28 @@ final class Recount {
         if (header == null || !header.sealed()) {
             throw new Problem(409, read.window() + (read.expired() ? " has expired" : " is not sealed yet"));
         }
-        if (read.origin() != Origin.OWN && !onlyBackfills) {
+        if (read.origin() == Origin.RESTORED) {
+            restored.add(read.window());
+        }
+        if (!onlyBackfills && read.origin() != Origin.OWN && !isPartOfOwn(read.window())) {
             throw new Problem(
                     409, read.window() + " is from before this cluster was restored, so its events are not all here");
         }
+    }
+
+    /** Before a planned move, the old cluster seals the first parts of a window that the new one then fills. */
+    private boolean isPartOfOwn(Window part) {
+        return settings.windowsS().stream()
+                .filter(sizeS -> sizeS > part.sizeS())
+                .map(sizeS -> Window.containing(sizeS, part.startS()))
+                .anyMatch(large -> origins.computeIfAbsent(large, this::originOf) == Origin.OWN);
+    }
+
+    private Origin originOf(Window window) {
+        return node.ledger()
+                .window(window, Selection.NONE, Duration.ZERO)
+                .join()
+                .origin();
     }
 
     static Stream<Window> within(Window span, long sizeS) {
@@ -138,16 +163,14 @@ final class Recount {
             Map<Integer, List<Bytes>> sealed = sealedRows(windows, new Selection(null, piece.buckets), piece.rows);
             for (int i = 0; i < windows.size(); i++) {
                 Window window = windows.get(i);
-                RowTable adjusted = new RowTable();
-                sealed.getOrDefault(i, List.of()).forEach(adjusted::addAll);
-                earlier.getOrDefault(window, List.of()).forEach(block -> adjusted.addAll(block.rows()));
-                RowTable wanted = again.of(window);
-                if (onlyBackfills) {
-                    sealed.getOrDefault(i, List.of()).forEach(wanted::addAll);
-                    earlier.getOrDefault(window, List.of()).stream()
-                            .filter(block -> block.position() <= cut.inheritedPosition())
-                            .forEach(block -> wanted.addAll(block.rows()));
-                }
+                List<Bytes> rows = sealed.getOrDefault(i, List.of());
+                List<AdjustmentBlock> blocks = earlier.getOrDefault(window, List.of());
+                RowTable adjusted = adjusted(rows, blocks, Long.MAX_VALUE);
+                RowTable wanted = wanted(
+                        onlyBackfills || restored.contains(window) ? rows : List.of(),
+                        blocks,
+                        cut.inheritedPosition(),
+                        again.of(window));
                 Bytes changed =
                         RowReader.rowsWhere(row -> meters.test(row.meter()), RowDifference.between(adjusted, wanted));
                 changed = piece.rows.cutsMeters() ? withoutMembers(changed, cutMeters) : changed;
@@ -161,6 +184,25 @@ final class Recount {
             }
         }
         return found;
+    }
+
+    /** What was computed again comes last, or a maximum that an earlier cluster restated would replace it. */
+    static RowTable wanted(List<Bytes> keptRows, List<AdjustmentBlock> blocks, long inheritedPosition, RowTable again) {
+        if (keptRows.isEmpty() && blocks.stream().allMatch(block -> block.position() > inheritedPosition)) {
+            return again;
+        }
+        RowTable wanted = adjusted(keptRows, blocks, inheritedPosition);
+        wanted.addAll(again.encode());
+        return wanted;
+    }
+
+    private static RowTable adjusted(List<Bytes> rows, List<AdjustmentBlock> blocks, long throughPosition) {
+        RowTable table = new RowTable();
+        rows.forEach(table::addAll);
+        blocks.stream()
+                .filter(block -> block.position() <= throughPosition)
+                .forEach(block -> table.addAll(block.rows()));
+        return table;
     }
 
     private static Bytes withoutMembers(Bytes rows, Consumer<RowReader> members) {

@@ -1,15 +1,11 @@
 package dev.switchyard.server.audit;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.control.Recomputes;
-import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
 import java.time.Instant;
 import java.util.List;
@@ -92,28 +88,6 @@ final class RestateBounds {
                 && last.reach() != null
                 && last.reach().whole()
                 && last.atS() < known.settings().sealsAtS(window);
-    }
-
-    /** An earlier cluster whose clocks had jumped can have backfilled this one's windows, and restating would cancel that. */
-    static void requireNoneInherited(
-            Window span,
-            Settings settings,
-            long inheritedPosition,
-            Function<AdjustmentSpan, AdjustmentSpan.Page> ledger) {
-        for (long sizeS : settings.windowsS()) {
-            WindowRun within = new WindowRun(
-                    sizeS,
-                    Window.containing(sizeS, span.startS() - 1).endS(),
-                    Window.containing(sizeS, span.endS()).startS());
-            List<AdjustmentBlock> inherited = ledger.apply(AdjustmentSpan.of(within, Selection.ALL, inheritedPosition))
-                    .blocks();
-            if (!inherited.isEmpty()) {
-                throw new Problem(
-                        409,
-                        inherited.get(0).window()
-                                + " has adjustments from before this cluster was restored, so its events are not all here");
-            }
-        }
     }
 
     /**

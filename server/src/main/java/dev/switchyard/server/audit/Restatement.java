@@ -272,13 +272,6 @@ final class Restatement {
                 .toList()
                 .forEach(CompletableFuture::join);
         recount.requireSealed(whole);
-        if (marksSpan) {
-            RestateBounds.requireNoneInherited(
-                    whole,
-                    settings,
-                    cut.inheritedPosition(),
-                    span -> adjustments.firstPage(span).join());
-        }
     }
 
     /** Null if the span can be restated. */
@@ -292,9 +285,7 @@ final class Restatement {
     }
 
     private boolean mayCut(Window window, List<Restaters.Span> earlier) {
-        if (new PartlyRestored(node.ledger, settings, node.link::timeline)
-                .followsItsParts(window)
-                .join()) {
+        if (new PartlyRestored(node.ledger, settings).followsItsParts(window).join()) {
             return true;
         }
         return RestateBounds.isRecomputedBy(

@@ -67,7 +67,7 @@ public final class BackupRoutes {
                 charter.clusterId(),
                 charter.settings(),
                 link.retention(),
-                history,
+                history.with(cut.corrections()),
                 cut.newest(),
                 logsAhead,
                 cut.unfinished()));
@@ -79,10 +79,10 @@ public final class BackupRoutes {
             return CompletableFuture.completedFuture(null);
         }
         return ledger.history().thenAcceptBoth(adjustments.cut(), (history, cut) -> {
-            boolean holds = history.stream()
-                    .flatMap(each -> each.eras().stream())
-                    .anyMatch(era -> !era.holds().isEmpty());
-            if (holds || cut.newest() > 0 || cut.unfinished().any()) {
+            boolean hasNewFields = history.stream()
+                    .anyMatch(each ->
+                            each.eras().size() > 1 || !each.newest().holds().isEmpty());
+            if (hasNewFields || cut.newest() > 0 || cut.unfinished().any()) {
                 throw new Problem(
                         409,
                         "this backup command is older than the cluster, and could leave part of its history out; upgrade it");

@@ -1,7 +1,7 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSpan;
-import dev.switchyard.core.adjustment.Restaters;
+import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -24,10 +24,8 @@ public interface LedgerClient {
     /** The span's first page. */
     CompletableFuture<AdjustmentSpan.Page> adjustmentsOf(AdjustmentSpan span);
 
-    /** @param inheritedPosition the last adjustment that a restore has brought */
-    record Standing(long epoch, long inheritedPosition, List<Restaters.Span> restaters) {}
-
-    CompletableFuture<Standing> standing();
+    /** With this cluster's corrections. It fails while a restore is awaited. */
+    CompletableFuture<History> history();
 
     /** Whether the adjustments hold all that was backfilled for the tenant before this call. It waits a little for that. */
     CompletableFuture<Boolean> hasBackfillsOf(String tenant);

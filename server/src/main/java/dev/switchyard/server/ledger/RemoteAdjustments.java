@@ -10,6 +10,7 @@ import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.adjustment.Unfinished;
+import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
@@ -45,6 +46,10 @@ public final class RemoteAdjustments {
             List<RestateRuns.Run> runs,
             List<Restaters.Span> restaters,
             long inheritedPosition) {
+        Era.Corrections corrections() {
+            return new Era.Corrections(inheritedPosition, restaters);
+        }
+
         /** A node's own copy of the builds may be old. */
         public Cut requireCurrent(Map<String, String> builds) {
             if (Build.isAnyOlder(builds, leastBuilds)) {

@@ -1,6 +1,7 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReportReply;
@@ -123,10 +124,12 @@ public final class RemoteLedger implements LedgerClient {
     }
 
     @Override
-    public CompletableFuture<Standing> standing() {
-        return adjustments()
-                .cut()
-                .thenApply(cut -> new Standing(cut.epoch(), cut.inheritedPosition(), cut.restaters()));
+    public CompletableFuture<History> history() {
+        return backups()
+                .history()
+                .thenCombine(
+                        adjustments().cut(),
+                        (history, cut) -> history.orElseThrow().with(cut.corrections()));
     }
 
     public RemoteAdjustments adjustments() {

@@ -4,27 +4,27 @@ import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The windows and adjustments whose sum is a period's, so that each event counts once.
  *
  * @param runs the windows whose rows count. The last ends where the period does.
  * @param adjusted the windows whose adjustments may count
- * @param overlaid windows that stand only for this cluster's events, while smaller ones in them stand for the backup's
- * @param inheritedPosition the last adjustment from the backup
+ * @param overlaid windows that stand only for one cluster's events, while smaller ones in them stand for the backup's.
+ *     Each has the position of the last adjustment from that backup.
  */
-public record Tiling(List<WindowRun> runs, List<WindowRun> adjusted, List<Window> overlaid, long inheritedPosition) {
+public record Tiling(List<WindowRun> runs, List<WindowRun> adjusted, Map<Window, Long> overlaid) {
     public static Tiling of(List<WindowRun> runs) {
-        return new Tiling(runs, runs, List.of(), 0);
+        return new Tiling(runs, runs, Map.of());
     }
 
-    /** Both sizes hold each backfill, so the backup's are taken from the smaller windows and this cluster's from the large. */
+    /** Both sizes hold each backfill, so the backup's are taken from the smaller windows and later ones from the large. */
     public boolean counts(AdjustmentBlock block) {
         Window window = block.window();
-        boolean inherited = block.position() <= inheritedPosition;
-        return overlaid.stream()
+        return overlaid.keySet().stream()
                 .filter(large -> large.startS() <= window.startS() && window.endS() <= large.endS())
-                .allMatch(large -> large.equals(window) != inherited);
+                .allMatch(large -> large.equals(window) == (block.position() > overlaid.getOrDefault(large, 0L)));
     }
 
     /** @param index counts through all the runs */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -17,7 +19,6 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.http.HttpLimits;
-import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.WindowRead;
 import dev.switchyard.transport.RpcException;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PeriodUsageTest {
     private static final String USAGE = "/v1/tenants/t/usage?";
     private static final String JANUARY = USAGE + "period=2027-01&zone=Asia/Kolkata";
+    private static final Routing FIRST = new Routing(List.of(Epoch.first("v1")));
 
     @AutoClose
     private final FakeNode node = new FakeNode(HttpLimits.defaults());
@@ -56,7 +58,7 @@ class PeriodUsageTest {
         node.answers.put(
                 "read",
                 call -> CompletableFuture.completedFuture(read((Window) call[0], (int) call[1], (RowSink) call[3])));
-        node.answer("standing", new LedgerClient.Standing(0, 0, List.of()));
+        node.answers.put("history", call -> CompletableFuture.completedFuture(history(FIRST)));
         node.answers.put("window", call -> {
             Window window = (Window) call[0];
             return CompletableFuture.completedFuture(rowless(window).view(Epoch.first("v1")));
@@ -200,16 +202,15 @@ class PeriodUsageTest {
         incompleteHourSum = 7;
         long atS = time(recomputed).getEpochSecond();
         Epoch first = Epoch.first("v1");
-        long foundedS = FakeNode.SETTINGS.sealsAtS(new Window(60, lostFromS - 60));
-        Timeline timeline = new Timeline(List.of(new Timeline.Run(foundedS, committedS)), new Routing(List.of(first)))
+        Timeline timeline = new Timeline(List.of(new Timeline.Run(foundedS(), committedS)), FIRST)
                 .withEpoch(
                         first.owners(),
                         Map.of(),
                         null,
                         LedgerOrder.hold("v1", atS, "v1-b2", null, 0L, null).replacement(atS, Map.of("v1", atS)),
                         FakeNode.SETTINGS);
-        node.answers.put("timeline", call -> timeline);
-        node.answer("standing", new LedgerClient.Standing(2, 1, List.of()));
+        History history = history(timeline.routing());
+        node.answer("history", history);
         node.answers.put("adjustmentsOf", call -> {
             AdjustmentSpan span = (AdjustmentSpan) call[0];
             List<AdjustmentBlock> blocks = Stream.of(
@@ -224,10 +225,24 @@ class PeriodUsageTest {
 
         assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(sum);
         assertThat(reply.at("/adjusted_totals/0/sum").asLong()).isEqualTo(sum + 110_000);
-        node.answer("standing", new LedgerClient.Standing(3, 1, List.of()));
-        assertThat(client.get(hour).status())
-                .as("it may have missed a recompute")
-                .isEqualTo(503);
+
+        List<Era> eras =
+                List.of(history.eras().get(0), history.newest().of("second", foundedS()), era(committedS, FIRST));
+        node.answer("history", new History(eras, 0, Map.of(), 0, committedS).with(new Era.Corrections(2, List.of())));
+        assertThat(client.get(hour).json()).as("after a second restore").isEqualTo(reply);
+    }
+
+    private History history(Routing routing) {
+        return new History(List.of(era(foundedS(), FIRST), era(committedS, routing)), 0, Map.of(), 0, foundedS())
+                .with(new Era.Corrections(1, List.of()));
+    }
+
+    private long foundedS() {
+        return FakeNode.SETTINGS.sealsAtS(new Window(60, lostFromS - 60));
+    }
+
+    private static Era era(long timeS, Routing routing) {
+        return new Era(timeS, routing, Map.of("v1", timeS), 0);
     }
 
     private static Stream<AdjustmentBlock> backfill(AdjustmentSpan span, String clock, long position, long sum) {

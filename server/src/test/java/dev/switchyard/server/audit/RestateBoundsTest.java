@@ -3,31 +3,18 @@ package dev.switchyard.server.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.AdjustmentBook;
-import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
-import dev.switchyard.protocol.Amount;
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.storage.RocksSealedStore;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class RestateBoundsTest {
     private static final Settings SETTINGS = Settings.of(List.of(2L, 10L, 100L), 1, 1, 1, 1);
@@ -82,25 +69,6 @@ class RestateBoundsTest {
     private static boolean isRecomputedBy(long startS, String build, Timeline timeline, Restaters.Span... earlier) {
         return RestateBounds.isRecomputedBy(
                 new Window(100, startS), "v1", build, List.of(earlier), new Recomputes(timeline, SETTINGS));
-    }
-
-    @Test
-    void aWindowWithAnAdjustmentFromABackupIsRefused(@TempDir Path folder) throws IOException {
-        Encoder row = new Encoder();
-        new Amount().set(1, 0).write(row.putString("acme").putString("calls").putVarint(1));
-        try (RocksSealedStore store = RocksSealedStore.open(folder.resolve("store"), null)) {
-            AdjustmentBook book = new AdjustmentBook(store.adjustments());
-            for (long startS : List.of(20L, 30L)) {
-                List<AdjustmentBlock> blocks = AdjustmentBlock.backfilled(new Window(10, startS), "v1", row.bytes());
-                AdjustmentSlice.cut(new AdjustmentSlice.Basis(0, startS, startS), 1, blocks, Bytes.EMPTY, 1000)
-                        .forEach(slice -> book.take(slice, 0, 0));
-            }
-            Function<AdjustmentSpan, AdjustmentSpan.Page> ledger = span -> span.firstPage(book.view(), Unfinished.NONE);
-
-            RestateBounds.requireNoneInherited(ASKED, SETTINGS, 1, ledger);
-            assertThatThrownBy(() -> RestateBounds.requireNoneInherited(ASKED, SETTINGS, 2, ledger))
-                    .hasMessageContaining("00:00:30Z has adjustments from before");
-        }
     }
 
     @Test

@@ -304,7 +304,7 @@ class RestoreTest {
     }
 
     @Test
-    void anOpenWindowThatTheOldClusterMayHaveAdjustedIsNotThisClustersOwn() throws IOException {
+    void anOpenWindowThatTheOldClusterAdjustedIsThisClustersOwnButForThatAdjustment() throws IOException {
         Ledger old = withSealedHour();
         Window open = Window.containing(3600, old.state.timeS());
         AdjustmentBlock one = AdjustmentBlock.backfilled(open, "v1", rows()).get(0);
@@ -314,8 +314,8 @@ class RestoreTest {
         assertThat(fresh.restore(old.backup(), true).done()).isTrue();
         fresh.runUntil(HOUR_S + DAY_S);
 
-        assertThat(fresh.read(open).origin()).isEqualTo(Origin.RESTORED);
-        assertThat(fresh.read(new Window(3600, open.endS())).origin()).isEqualTo(Origin.OWN);
+        assertThat(fresh.read(open).origin()).isEqualTo(Origin.OWN);
+        assertThat(fresh.state.reads().inheritedPosition()).isEqualTo(backfill.lastPosition());
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.timeline.BucketSet;
-import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -16,7 +15,6 @@ import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.ledger.Tiling;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * The call behind {@code switchyard export --period}: part of some sealed windows, added up with their adjustments, in stored
@@ -32,10 +30,10 @@ public final class AdjustedRowsRoute {
     private final Settings settings;
     private final PartlyRestored partlyRestored;
 
-    public AdjustedRowsRoute(RemoteLedger ledger, Settings settings, Supplier<Timeline> timeline) {
+    public AdjustedRowsRoute(RemoteLedger ledger, Settings settings) {
         this.ledger = ledger;
         this.settings = settings;
-        partlyRestored = new PartlyRestored(ledger, settings, timeline);
+        partlyRestored = new PartlyRestored(ledger, settings);
     }
 
     public Route route(RowReads reads) {

@@ -45,7 +45,7 @@ public final class UsageRoute {
         this.ledger = ledger;
         this.reads = reads;
         logTimeS = () -> timeline.get().timeS();
-        partlyRestored = new PartlyRestored(ledger, settings, timeline);
+        partlyRestored = new PartlyRestored(ledger, settings);
     }
 
     /** The second is for browsers, which cannot put the names "." and ".." in a path. */

@@ -1,0 +1,63 @@
+package dev.switchyard.server.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.RowState;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class RecountTest {
+    private static final Window WINDOW = new Window(10, 20);
+
+    @Test
+    void restatingKeepsWhatABackupBroughtAndNoLaterAdjustment() {
+        List<AdjustmentBlock> blocks = List.of(backfill(1, 7), backfill(2, 1000));
+        RowTable again = table(Aggregate.SUM, 1, 1);
+
+        assertThat(Recount.wanted(List.of(), blocks, 1, again).encode().copy())
+                .isEqualTo(table(Aggregate.SUM, 2, 8).encode().copy());
+        assertThat(again.encode().copy())
+                .as("which larger windows are made from")
+                .isEqualTo(table(Aggregate.SUM, 1, 1).encode().copy());
+    }
+
+    @Test
+    void aPeakThatTheOldClusterRestatedDoesNotReplaceTheNewClustersHigherOne() {
+        RowTable sealed = table(Aggregate.MAX, 1, 90);
+        AdjustmentBlock lowered = at(1, AdjustmentBlock.restated(WINDOW, "v1", sealed, table(Aggregate.MAX, 1, 3)));
+
+        assertThat(Recount.wanted(List.of(sealed.encode()), List.of(lowered), 1, table(Aggregate.MAX, 1, 5))
+                        .encode()
+                        .copy())
+                .isEqualTo(table(Aggregate.MAX, 2, 5).encode().copy());
+    }
+
+    private static AdjustmentBlock backfill(long position, long sum) {
+        return at(
+                position,
+                AdjustmentBlock.backfilled(
+                        WINDOW, "v1", table(Aggregate.SUM, 1, sum).encode()));
+    }
+
+    private static AdjustmentBlock at(long position, List<AdjustmentBlock> blocks) {
+        AdjustmentBlock one = blocks.get(0);
+        return new AdjustmentBlock(
+                position, one.size(), 0, WINDOW, one.bucket(), one.restated(), "v1", one.rows(), one.members());
+    }
+
+    private static RowTable table(Aggregate aggregate, long count, long amount) {
+        Encoder row = new Encoder().putRaw(new RowKey("m", aggregate, new TreeMap<>(), null).seriesOf("acme"));
+        new RowState().set(count, new Amount().set(amount, 0)).write(row);
+        RowTable table = new RowTable();
+        table.addAll(row.bytes());
+        return table;
+    }
+}
