@@ -6,7 +6,7 @@
 
 **Cause.** The splitter ends an event where its braces balance, and that half was a valid event.
 
-**Fix.** If a member or another `}` follows an object, the object is refused. That holds on the same line, and on later ones if a comma follows, or if an indented object's end is not aligned with its start. A member that the object has already begins the next event, and spoils nothing. Refusing on any trailing text was rejected, since `[event, 5]` must keep its event. A first try waited only if more input was ready, and the test that feeds single bytes showed that the result then depended on timing.
+**Earlier fixes.** An object was refused if a member or another `}` followed, and its layout decided how many lines that doubt lasted. Refusing on any trailing text was rejected, since `[event, 5]` must keep its event. A first try waited only if more input was ready, and the test that feeds single bytes showed that the result then depended on timing.
 
 A second try doubted every end of an object that spans lines. A tester of the fix, a model, showed that a wrapped event then waited on a quiet pipe until it was too late, and that an event which had lost its `{` cost the one before it.
 
@@ -14,6 +14,6 @@ A third try looked for the next member's name anywhere in the event's text, and 
 
 A tester of that fix, a model, found three more wrapped layouts that billed the half: a value on the line after its name, `}}` in the first column, and commas first. Those are refused now, the last only in a file. A line that closes two braces is the next event's end, and spoils nothing.
 
-**Cost.** In a live pipe an event is sent at the end of its line, and no longer at its last brace. One that has no data and a comma after it waits for the next line.
+**Fix.** Yet another layout billed the half, so [the rule no longer looks at layout](N-send-bills-half-in-any-layout.md).
 
 **Test.** `EventFileTest.whatStandsBeforeAStrayBraceIsNoEvent`, `onlyAPipeGivesUpAnArraysEventBeforeItsNextLine` and `anotherLineOrElementNeverSpoilsAnEvent`.

@@ -4,21 +4,22 @@ import com.fasterxml.jackson.core.JsonParser;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a stream of JSON into its events by quotes and brackets alone, and notes the line on which each starts. It takes
  * JSON Lines, arrays and objects that span lines. A broken line costs no other line its event. An object that
- * lacks its end swallows the lines after it, so once it proves broken, they are read again.
+ * lacks its end swallows the lines after it, so once it proves broken, they are read again. An object
+ * is given out only once the text on both sides shows that it is all of its event.
  */
 final class EventSplitter {
     static final int MAX_EVENT_BYTES = 1 << 20;
-    private static final int LOOKAHEAD_BYTES = 4096;
+    private static final Duration SHORT_WAIT = Duration.ofMillis(200);
+    private static final Duration LONG_WAIT = Duration.ofSeconds(5);
     private static final long NONE = -1;
 
     /** Either an event's text, which may not be valid, or a problem. */
@@ -31,7 +32,6 @@ final class EventSplitter {
         IN_STRAY
     }
 
-    private final boolean mayPause;
     private boolean ended;
     private List<Piece> pieces = new ArrayList<>();
     /** What earlier chunks left unfinished, and then the newest. */
@@ -62,25 +62,17 @@ final class EventSplitter {
     private boolean valueExpected;
     /** Whether the object has a later line that does not start an object, as no line of JSON Lines has. */
     private boolean spansLines;
-    /** Whether its first line has nothing after the brace, so that its end should stand on a line of its own too. */
-    private boolean opensAlone;
     /** The first place in the object at which the next event may have begun instead. */
     private @Nullable Restart restart;
 
-    /** The last line on which more members would show that a stray brace has ended the last piece early, or NONE. */
-    private long doubtThroughLine = NONE;
-    /** The line on which the last piece ended, if only what sound events often have there has prolonged the doubt. */
-    private long mildDoubtLine = NONE;
+    private final List<DoubtfulStart> doubtfulStarts = new ArrayList<>();
 
-    /** Whether only blanks have followed an object, and it can wait to see if its next line begins with a comma. */
-    private boolean commaMayFollow;
+    /** Set while it stands at an object's last brace, and needs to see what follows. */
+    private @Nullable Duration patience;
+
+    private boolean outOfPatience;
 
     private record Restart(long offsetInPiece, long line, long column, long indent) {}
-
-    /** @param mayPause whether the next line can be so long in coming that an event should not wait for it */
-    EventSplitter(boolean mayPause) {
-        this.mayPause = mayPause;
-    }
 
     /** Returns the pieces that end in these bytes, which it copies, but for one whose end is still in doubt. */
     List<Piece> feed(Bytes bytes) {
@@ -92,14 +84,20 @@ final class EventSplitter {
         pieceStart -= dropped;
         lineStart -= dropped;
         scan();
-        if (mayPause && isLikelyWhole()) {
-            doubtThroughLine = NONE;
-        }
-        List<Piece> taken = takePieces();
-        if (isEndInDoubt() || commaMayFollow) {
-            pieces.add(taken.remove(taken.size() - 1));
-        }
-        return taken;
+        return takePieces();
+    }
+
+    /** How long an object whose end is in doubt should wait for a quiet pipe. Null if there is none. */
+    @Nullable
+    Duration patience() {
+        return patience;
+    }
+
+    /** Judges that object by what has come so far. */
+    List<Piece> stopWaiting() {
+        outOfPatience = patience != null;
+        scan();
+        return takePieces();
     }
 
     List<Piece> finish() {
@@ -131,11 +129,12 @@ final class EventSplitter {
     }
 
     private void scan() {
-        while (true) {
+        patience = null;
+        while (patience == null) {
             skipText();
             if (restart != null && at - pieceStart > MAX_EVENT_BYTES) {
                 endBroken();
-            } else if (at < chunk.length && !needsRestOfLine()) {
+            } else if (at < chunk.length) {
                 step();
             } else {
                 return;
@@ -173,6 +172,7 @@ final class EventSplitter {
         } else if (!isBlank(b)) {
             indent = indent == NONE ? at - lineStart : indent;
             if (place == Place.IN_OBJECT && provesBroken(b)) {
+                doubtStartHere();
                 endBroken();
                 return;
             }
@@ -180,6 +180,9 @@ final class EventSplitter {
                 case BETWEEN -> between(b);
                 case IN_OBJECT -> inObject(b);
                 case IN_STRAY -> inStray(b);
+            }
+            if (patience != null) {
+                return;
             }
             quoted = b == '"';
             valueExpected = b == ':' || b == '[' || (b == ',' && listsInPiece > 0);
@@ -199,15 +202,6 @@ final class EventSplitter {
     }
 
     private void between(byte b) {
-        if (b == '}') {
-            refuseIfEndedEarly();
-        } else if (b == ',' && (isEndInDoubt() || commaMayFollow) && doubtThroughLine < Long.MAX_VALUE) {
-            doubtThroughLine = Long.MAX_VALUE;
-            mildDoubtLine = line;
-        } else if (b != ',' && b != '"') {
-            doubtThroughLine = NONE;
-        }
-        commaMayFollow = false;
         if (b == '[') {
             openArrays++;
         } else if (b == ']' && openArrays > 0) {
@@ -221,7 +215,6 @@ final class EventSplitter {
             depth = 1;
             listsInPiece = 0;
             spansLines = false;
-            opensAlone = true;
         }
     }
 
@@ -249,14 +242,12 @@ final class EventSplitter {
     }
 
     private void inObject(byte b) {
-        opensAlone &= line > pieceLine;
         if (b == '{') {
             depth++;
-        } else if (b == '}' && --depth == 0) {
-            endPiece(at + 1);
-            doubtThroughLine = opensAlone && (!atLineStart || indent > pieceIndent) ? Long.MAX_VALUE : line;
-            mildDoubtLine = atLineStart ? NONE : line;
-            commaMayFollow = !mayPause;
+        } else if (b == '}' && depth == 1) {
+            endObjectOrWait();
+        } else if (b == '}') {
+            depth--;
         } else if (b == '[') {
             listsInPiece++;
         } else if (b == ']') {
@@ -264,66 +255,46 @@ final class EventSplitter {
         }
     }
 
-    private boolean isEndInDoubt() {
-        return line <= doubtThroughLine;
-    }
-
-    /** What stands before the brace may be a valid event that lacks its amount, and its mended line would be a duplicate. */
-    private void refuseIfEndedEarly() {
-        if (isEndInDoubt()) {
-            Piece half = pieces.remove(pieces.size() - 1);
-            pieces.add(new Piece(half.line, half.text, "the event has a } too many"));
-            doubtThroughLine = NONE;
+    private void endObjectOrWait() {
+        int end = at + 1;
+        if (end - pieceStart > MAX_EVENT_BYTES) {
+            endPiece(end, null);
+            return;
+        }
+        DoubtfulEnd object = new DoubtfulEnd(chunk, (int) pieceStart, end);
+        boolean goesOn = object.goesOn();
+        if (object.ranOut() && !ended && !outOfPatience && chunk.length - end <= MAX_EVENT_BYTES) {
+            patience = object.looksFinished(pieceColumn) ? SHORT_WAIT : LONG_WAIT;
+        } else if (goesOn) {
+            endPiece(end, "the event has a } too many");
+        } else {
+            endPiece(end, isSecondHalf(end) ? "this may be only the rest of the broken event before it" : null);
         }
     }
 
-    private boolean isLikelyWhole() {
-        return isEndInDoubt()
-                && place == Place.BETWEEN
-                && mildDoubtLine != NONE
-                && line > mildDoubtLine
-                && lastNames().stream()
-                        .anyMatch(name -> name.equalsIgnoreCase("data") || name.equalsIgnoreCase("data_base64"));
-    }
-
-    private Set<String> lastNames() {
-        return MemberNames.of(pieces.get(pieces.size() - 1).text);
-    }
-
-    private boolean needsRestOfLine() {
-        return place == Place.IN_STRAY
-                && !quoted
-                && chunk[at] == ':'
-                && isEndInDoubt()
-                && !ended
-                && lineEnd() == chunk.length;
-    }
-
-    /** Looks only so far ahead, since one line may hold all events. */
-    private int lineEnd() {
-        int end = at;
-        while (end < chunk.length && end - at < LOOKAHEAD_BYTES && chunk[end] != '\n') {
-            end++;
+    private void doubtStartHere() {
+        doubtfulStarts.removeIf(
+                start -> start.line() < pieceLine || (start.line() == pieceLine && start.column() <= pieceColumn));
+        Bytes head = textUntil(at);
+        DoubtfulStart start = head == null ? null : DoubtfulStart.after(head, line, at - lineStart);
+        if (start != null) {
+            doubtfulStarts.add(start);
         }
-        return end;
     }
 
-    /** If the stray has a member that the last piece has too, it is the next event, which has lost its start. */
-    private boolean continuesLastPiece() {
-        int from = (int) Math.max(0, pieceStart);
-        Set<String> names = MemberNames.ofRest(new Bytes(chunk, from, lineEnd() - from));
-        return !names.isEmpty() && Collections.disjoint(names, lastNames());
+    private boolean isSecondHalf(int end) {
+        for (DoubtfulStart start : doubtfulStarts) {
+            if (start.line() == pieceLine && start.column() == pieceColumn) {
+                return start.beginsHalf(
+                        Members.read(chunk, (int) pieceStart + 1, end).names());
+            }
+        }
+        return false;
     }
 
     private void inStray(byte b) {
-        if (b == ':' && isEndInDoubt()) {
-            if (continuesLastPiece()) {
-                refuseIfEndedEarly();
-            }
-            doubtThroughLine = NONE;
-        }
         if ((openArrays > 0 && (b == ',' || b == ']')) || (afterEnds && b == '{')) {
-            endPiece(at);
+            endPiece(at, null);
             between(b);
         }
     }
@@ -334,19 +305,27 @@ final class EventSplitter {
             line = restart.line;
             lineStart = at - restart.column;
             indent = restart.indent;
+            doubtStartHere();
         }
-        endPiece(at);
+        endPiece(at, null);
     }
 
-    private void endPiece(int end) {
+    /** Null if the piece is too long. */
+    private @Nullable Bytes textUntil(int end) {
+        return end - pieceStart <= MAX_EVENT_BYTES
+                ? new Bytes(chunk, (int) pieceStart, (int) (end - pieceStart))
+                : null;
+    }
+
+    private void endPiece(int end, @Nullable String problem) {
+        Bytes text = textUntil(end);
         pieces.add(
-                end - pieceStart <= MAX_EVENT_BYTES
-                        ? new Piece(pieceLine, new Bytes(chunk, (int) pieceStart, (int) (end - pieceStart)), null)
+                text != null
+                        ? new Piece(pieceLine, text, problem)
                         : new Piece(pieceLine, Bytes.EMPTY, "the event is longer than " + MAX_EVENT_BYTES + " bytes"));
         place = Place.BETWEEN;
         restart = null;
-        doubtThroughLine = NONE;
-        mildDoubtLine = NONE;
+        outOfPatience = false;
         quoted = false;
         escaped = false;
     }

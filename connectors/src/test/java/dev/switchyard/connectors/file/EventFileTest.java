@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.protocol.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,9 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +97,9 @@ class EventFileTest {
     @ValueSource(
             strings = {
                 "{'id':'1'},'data':{'value':500}}",
+                "{'id':'1','data':{'unit':'s'},'value':500}\n}",
+                "{'id':'1','data':{'unit':'s'},'zone':1,'value':500},'zone':2}",
+                "{'id':'1','seq':1}2,'data':{'value':500}}",
                 "{'id':'1'},'data':\n  {'value':500}}",
                 "{'id':'1','data':{\n  'unit':'s'},\n  'value':500\n}}",
                 "{'id':'1','type':'data','tags':{'data':1}},'data':{'value':500}}",
@@ -115,11 +121,8 @@ class EventFileTest {
     void anEventThatIsWrappedOverLinesIsJudgedLikeOneOnALine() throws IOException {
         String wrapped = "{\"id\":\"1\",\n \"data\":{\"value\":5}}";
 
-        assertThat(new EventSplitter(true).feed(Bytes.utf8(wrapped + "\n")))
-                .as("on a quiet pipe")
-                .hasSize(1);
-        assertThat(new EventSplitter(true).feed(Bytes.utf8("{\n " + wrapped.substring(1) + "\n")))
-                .hasSize(1);
+        assertThat(fromQuietPipe(wrapped + "\n")).as("on a quiet pipe").hasSize(1);
+        assertThat(fromQuietPipe("{\n " + wrapped.substring(1) + "\n")).hasSize(1);
         assertThat(split(wrapped.replace(",", "},"))).startsWith("1 the event has a } too many");
         for (String between : List.of("\n", ",\n")) {
             assertThat(split(wrapped + between + wrapped.substring(1))).startsWith("1 " + wrapped);
@@ -131,8 +134,8 @@ class EventFileTest {
         String first = "[{\"id\":\"1\",\"data\":{}},\n";
         Path file = Files.writeString(dir.resolve("events"), first + " \"region\":\"eu\"}]");
 
-        assertThat(new EventSplitter(true).feed(Bytes.utf8(first))).hasSize(1);
-        assertThat(new EventSplitter(true).feed(Bytes.utf8(first.substring(1)))).hasSize(1);
+        assertThat(fromQuietPipe(first)).hasSize(1);
+        assertThat(fromQuietPipe(first.substring(1))).hasSize(1);
         try (EventFile events = new EventFile(trickle(Files.readAllBytes(file)), file)) {
             assertThat(read(events)).startsWith("1 the event has a } too many");
         }
@@ -140,6 +143,14 @@ class EventFileTest {
         try (EventFile events = new EventFile(trickle(Files.readAllBytes(file)), file)) {
             assertThat(read(events)).startsWith("1 the event has a } too many");
         }
+    }
+
+    @Test
+    @Tag("long")
+    @Timeout(60)
+    void anEventThatLooksUnfinishedStillLeavesAQuietPipe() throws IOException {
+        assertThat(fromQuietPipe("[" + EVENT)).hasSize(1);
+        assertThat(fromQuietPipe("[{\"id\":1},\n")).hasSize(1);
     }
 
     @Test
@@ -227,6 +238,23 @@ class EventFileTest {
         }
     }
 
+    /** What comes out before the writer goes on. Checks too that what it writes next is read. */
+    private static List<EventSplitter.Piece> fromQuietPipe(String text) throws IOException {
+        PipedOutputStream writer = new PipedOutputStream();
+        InputStream pipe = new PipedInputStream(writer);
+        writer.write(text.getBytes(UTF_8));
+        try (EventFile events = new EventFile(pipe, null)) {
+            List<EventSplitter.Piece> pieces = List.of();
+            while (pieces.isEmpty()) {
+                pieces = events.next();
+            }
+            writer.write(EVENT.getBytes(UTF_8));
+            writer.close();
+            assertThat(read(events).get(0)).endsWith(" " + EVENT);
+            return pieces;
+        }
+    }
+
     private static List<String> readRaw(String bytes) throws IOException {
         return read(new ByteArrayInputStream(bytes.getBytes(ISO_8859_1)));
     }
@@ -242,7 +270,9 @@ class EventFileTest {
     /** Checks too that it makes no difference where the chunks end. */
     private static List<String> split(String text) throws IOException {
         List<String> pieces = read(new ByteArrayInputStream(text.getBytes(UTF_8)));
-        assertThat(read(trickle(text.getBytes(UTF_8)))).isEqualTo(pieces);
+        try (EventFile file = new EventFile(trickle(text.getBytes(UTF_8)), Path.of("never-opened"))) {
+            assertThat(read(file)).isEqualTo(pieces);
+        }
         return pieces;
     }
 
