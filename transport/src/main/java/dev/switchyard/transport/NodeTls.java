@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
-import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,8 +28,8 @@ public final class NodeTls {
     private final String host;
     private volatile Loaded loaded;
     private List<String> seen;
-    /** Whether the files last seen hold a certificate whose time has yet to begin. */
-    private boolean early;
+    /** Whether the files last seen were refused. Time alone can mend that, as when a certificate of the chain begins. */
+    private boolean refused;
 
     private record Loaded(
             SslContext server,
@@ -71,11 +70,11 @@ public final class NodeTls {
     public synchronized void refresh() {
         List<String> now = contents();
         boolean changed = !now.equals(seen);
-        if (!changed && !early) {
+        if (!changed && !refused) {
             return;
         }
         seen = now;
-        early = false;
+        refused = false;
         try {
             Loaded next = load(true);
             // Connections that are open would hide that no peer can make a new one.
@@ -86,7 +85,7 @@ public final class NodeTls {
             loaded = next;
             LOG.info("Now using the certificate in {}, which ends at {}", folder, expires());
         } catch (IOException e) {
-            early = e.getCause() instanceof CertificateNotYetValidException;
+            refused = true;
             if (changed) {
                 LOG.warn("Keeping the certificate in use: {}", e.getMessage());
             }

@@ -8,17 +8,22 @@ import dev.switchyard.transport.NodeTls;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -135,6 +140,46 @@ class RenewalTest {
         Instant first = tls.expires();
 
         certificates.issue("a", List.of("10.0.0.1"), Instant.now().plusSeconds(2), Duration.ofDays(100));
+        while (tls.expires().equals(first)) {
+            tls.refresh();
+            Thread.sleep(50);
+        }
+
+        assertThat(tls.expires()).isAfter(first);
+    }
+
+    @Test
+    @Tag("long")
+    @Timeout(30)
+    void aChainWhoseIntermediateHasYetToBeginIsTakenUpOnceItHas() throws Exception {
+        Certificates root = new Certificates(folder);
+        root.issue("a", List.of("10.0.0.1"), Duration.ofDays(1));
+        NodeTls tls = new NodeTls(root.folderOf("a"), "10.0.0.1");
+        Instant first = tls.expires();
+
+        Certificates middle = new Certificates(folder.resolve("middle"));
+        middle.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
+        X509CertificateHolder own = Certificates.read(middle.caFile(), X509CertificateHolder.class);
+        X509v3CertificateBuilder intermediate = new X509v3CertificateBuilder(
+                        Certificates.read(root.caFile(), X509CertificateHolder.class)
+                                .getSubject(),
+                        BigInteger.ONE,
+                        Date.from(Instant.now().plusSeconds(3)),
+                        own.getNotAfter(),
+                        own.getSubject(),
+                        own.getSubjectPublicKeyInfo())
+                .copyAndAddExtension(Extension.basicConstraints, true, own);
+        PrivateKey key = new JcaPEMKeyConverter()
+                .getPrivateKey(Certificates.read(folder.resolve("ca.key"), PrivateKeyInfo.class));
+        Certificates.write(middle.caFile(), Certificates.sign(intermediate, key));
+        for (String name : List.of("node.pem", "node.key")) {
+            Files.copy(
+                    middle.folderOf("a").resolve(name),
+                    root.folderOf("a").resolve(name),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
+        Files.writeString(
+                root.folderOf("a").resolve("node.pem"), Files.readString(middle.caFile()), StandardOpenOption.APPEND);
         while (tls.expires().equals(first)) {
             tls.refresh();
             Thread.sleep(50);
