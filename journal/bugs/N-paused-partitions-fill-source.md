@@ -8,8 +8,6 @@
 
 **Fix.** Once as many partitions are full as their fetches could fill a third of the heap, none is read. A kept fetch can pin its whole reply, so a reply is now at most 4 MiB. At first it stayed 16 MiB, and a tester of the fix, a model, stopped all of 48 partitions with a tenant that waited in 40.
 
-**Cost.** On a heap of 1 GiB, about 80 partitions that wait for a tenant hold up all the others.
+**Cost.** On a heap of 1 GiB, about 80 partitions that waited for a tenant held up all the others, until [they dropped their fetches](N-waiting-partitions-stop-source.md).
 
-**Other ways.** The consumer has no call that drops a fetch. Seeking away and back would do it, but risks the position and its epoch.
-
-**Test.** `DeliveriesTest.nothingIsReadWhileTooManyPartitionsMayEachHoldAFetch`. `aPartitionIsReadHoweverManyOthersWait` is expected to fail.
+**Test.** `DeliveriesTest.nothingIsReadWhileTooManyPartitionsMayEachHoldAFetch`.

@@ -14,11 +14,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -98,22 +96,16 @@ final class Deliveries {
     }
 
     boolean hasWaited(Duration time) {
-        long nowNs = System.nanoTime();
-        return inFlight.values().stream()
-                .flatMap(line -> line.deliveries.stream().limit(1))
-                .anyMatch(oldest -> nowNs - oldest.sentNs() > time.toNanos());
+        return inFlight.keySet().stream().anyMatch(partition -> hasWaited(partition, time));
+    }
+
+    boolean hasWaited(TopicPartition partition, Duration time) {
+        Line line = inFlight.get(partition);
+        return line != null && System.nanoTime() - line.deliveries.element().sentNs() >= time.toNanos();
     }
 
     boolean isEmpty() {
         return inFlight.isEmpty();
-    }
-
-    /** @param mostFull with so many partitions full, none is read, since the consumer keeps its last fetch for each */
-    Set<TopicPartition> readable(Set<TopicPartition> partitions, long mostFull) {
-        Set<TopicPartition> withRoom = partitions.stream()
-                .filter(partition -> hasRoomFor(partition, partitions.size()))
-                .collect(Collectors.toSet());
-        return partitions.size() - withRoom.size() < mostFull ? withRoom : Set.of();
     }
 
     /**

@@ -43,6 +43,7 @@ public final class KafkaSource {
     /** For each step of letting partitions go. Running out only means that the next owner sends some events again. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    private static final Duration KEEP_FETCH = Duration.ofSeconds(2);
     private static final Duration BETWEEN_COMMITS = Duration.ofMillis(100);
     private static final Duration BETWEEN_IDLE_CHECKS = Duration.ofSeconds(1);
 
@@ -54,6 +55,7 @@ public final class KafkaSource {
     private final Places places;
     private final BookmarkKeeper bookmarks;
     private final Deliveries deliveries;
+    private final Throttle throttle;
     private final Outage outage = new Outage("Kafka to commit offsets");
     private long checkedNs = System.nanoTime();
     /** While there are any, nothing more is read. What is in flight may be gone from Kafka too, so it settles first. */
@@ -65,6 +67,7 @@ public final class KafkaSource {
         consumer = new KafkaConsumer<>(settings.forConsumer(), limit.forKeys(), limit);
         this.deliveries = deliveries;
         offsets = new Offsets(consumer);
+        throttle = new Throttle(deliveries, offsets, KafkaSettings.MOST_KEPT_FETCHES, KEEP_FETCH);
         places = new Places(consumer, offsets, topics);
         bookmarks = new BookmarkKeeper(topics);
     }
@@ -143,9 +146,8 @@ public final class KafkaSource {
 
     /** Polls even when it has no room, to stay in the group while the cluster is away. */
     private ConsumerRecords<byte[], byte[]> poll() {
-        Set<TopicPartition> placed = offsets.partitions();
         Set<TopicPartition> paused = consumer.paused();
-        Set<TopicPartition> readable = deliveries.readable(placed, KafkaSettings.MOST_KEPT_FETCHES);
+        Set<TopicPartition> readable = throttle.preparePoll();
         for (TopicPartition partition : consumer.assignment()) {
             boolean wanted = gaps.isEmpty() && readable.contains(partition);
             if (wanted && paused.contains(partition)) {
@@ -154,11 +156,13 @@ public final class KafkaSource {
                 consumer.pause(List.of(partition));
             }
         }
-        limit.startPoll(deliveries.pollBytes(placed.size()));
+        limit.startPoll(deliveries.pollBytes(offsets.partitions().size()));
         try {
             return consumer.poll(deliveries.isEmpty() ? IDLE_POLL : BUSY_POLL);
         } catch (OffsetOutOfRangeException e) {
-            attempt(() -> reposition(e)); // If this fails, the next fetch finds the same again.
+            if (!offsets.noteDropped(e.offsetOutOfRangePartitions())) {
+                attempt(() -> reposition(e)); // If this fails, the next fetch finds the same again.
+            }
             return ConsumerRecords.empty();
         }
     }
@@ -201,7 +205,7 @@ public final class KafkaSource {
                 offset,
                 divergence == null ? "its oldest record" : divergence.offset());
         if (divergence == null) {
-            consumer.seekToBeginning(List.of(partition));
+            offsets.seekToBeginning(partition);
         } else {
             seek(partition, divergence);
         }

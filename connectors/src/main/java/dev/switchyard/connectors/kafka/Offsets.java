@@ -3,6 +3,7 @@ package dev.switchyard.connectors.kafka;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -20,9 +21,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Offsets {
     private static final String TOPIC_ID = "topic_id=";
+    /** No record is here. Were a partition ever left here, it would be read again from its start, and lose nothing. */
+    private static final long NOWHERE = Long.MAX_VALUE;
 
     private final Consumer<byte[], byte[]> consumer;
     private final Map<TopicPartition, Mark> placed = new HashMap<>();
+
+    /**
+     * The consumer keeps a paused partition's last fetch, and has no call that drops it. It does drop a fetch that is not for
+     * the position of a partition that it reads, and only then asks the broker again.
+     */
+    enum Fetch {
+        KEPT,
+        /** The partition must stay unpaused, until the broker has answered that its position is nowhere. */
+        DROPPING,
+        DROPPED
+    }
 
     /** One for each placing of a partition, so that a receipt from an earlier one moves nothing. */
     private static final class Mark {
@@ -32,7 +46,14 @@ final class Offsets {
         @Nullable
         OffsetAndMetadata committed;
 
+        /** Where reading goes on. Null while only the consumer knows. */
+        @Nullable
+        OffsetAndMetadata next;
+
+        Fetch fetch = Fetch.KEPT;
+
         Mark(Uuid topicId, OffsetAndMetadata start) {
+            next = start;
             this.topicId = topicId;
             settled = in(topicId, start);
         }
@@ -60,16 +81,58 @@ final class Offsets {
     /** Moves within a partition. Returns what to run once all that was read before is settled. */
     Runnable seek(TopicPartition partition, OffsetAndMetadata offset) {
         consumer.seek(partition, offset);
+        goesOnFrom(partition, offset);
         return settling(partition, offset);
+    }
+
+    void seekToBeginning(TopicPartition partition) {
+        consumer.seekToBeginning(List.of(partition));
+        goesOnFrom(partition, null);
+    }
+
+    /** The partition gives no records until {@link #fetchAgain}. */
+    void dropFetch(TopicPartition partition) {
+        Mark mark = placed.get(partition);
+        if (mark != null && mark.next != null && mark.fetch == Fetch.KEPT) {
+            consumer.seek(partition, NOWHERE);
+            mark.fetch = Fetch.DROPPING;
+        }
+    }
+
+    /** The seek has the last record's epoch, so a truncation in the meantime shows. */
+    void fetchAgain(TopicPartition partition) {
+        Mark mark = placed.get(partition);
+        if (mark != null && mark.next != null && mark.fetch != Fetch.KEPT) {
+            consumer.seek(partition, mark.next);
+            mark.fetch = Fetch.KEPT;
+        }
+    }
+
+    /** Returns whether {@link #dropFetch} explains all of these positions, which are out of range. */
+    boolean noteDropped(Map<TopicPartition, Long> positions) {
+        positions.forEach((partition, position) -> {
+            Mark mark = placed.get(partition);
+            if (mark != null && mark.fetch == Fetch.DROPPING && position == NOWHERE) {
+                mark.fetch = Fetch.DROPPED;
+            }
+        });
+        return positions.values().stream().allMatch(position -> position == NOWHERE);
+    }
+
+    Fetch fetchOf(TopicPartition partition) {
+        Mark mark = placed.get(partition);
+        return mark == null ? Fetch.KEPT : mark.fetch;
     }
 
     /** Returns what to run once the partition's records among these, and all before them, are settled. */
     Runnable track(TopicPartition partition, ConsumerRecords<byte[], byte[]> records) {
         OffsetAndMetadata next = Objects.requireNonNull(records.nextOffsets().get(partition));
         // A fetch that brought nothing gives the old offset again, but without its epoch.
-        return next.leaderEpoch().isEmpty() && records.records(partition).isEmpty()
-                ? () -> {}
-                : settling(partition, next);
+        if (next.leaderEpoch().isEmpty() && records.records(partition).isEmpty()) {
+            return () -> {};
+        }
+        goesOnFrom(partition, next);
+        return settling(partition, next);
     }
 
     boolean hasUncommitted() {
@@ -102,6 +165,14 @@ final class Offsets {
 
     void forget(Collection<TopicPartition> partitions) {
         partitions.forEach(placed::remove);
+    }
+
+    private void goesOnFrom(TopicPartition partition, @Nullable OffsetAndMetadata offset) {
+        Mark mark = placed.get(partition);
+        if (mark != null) {
+            mark.next = offset;
+            mark.fetch = Fetch.KEPT;
+        }
     }
 
     private Runnable settling(TopicPartition partition, OffsetAndMetadata offset) {

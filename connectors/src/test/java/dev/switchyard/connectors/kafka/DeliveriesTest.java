@@ -1,12 +1,12 @@
 package dev.switchyard.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.connectors.Shipment;
 import dev.switchyard.connectors.Tally;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +15,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.AutoClose;
@@ -39,6 +43,19 @@ class DeliveriesTest {
                 return receipts.get(receipts.size() - 1);
             },
             letters);
+
+    private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+    private final Offsets offsets = new Offsets(new MockConsumer<>("none") {
+        @Override
+        public synchronized void seek(TopicPartition partition, OffsetAndMetadata offset) {
+            positions.put(partition, offset);
+        }
+
+        @Override
+        public synchronized void seek(TopicPartition partition, long offset) {
+            seek(partition, new OffsetAndMetadata(offset));
+        }
+    });
 
     @Test
     void aPartitionThatWaitsKeepsItsOrderAndHoldsUpNoOther() {
@@ -75,35 +92,52 @@ class DeliveriesTest {
     @Test
     void nothingIsReadWhileTooManyPartitionsMayEachHoldAFetch() {
         Set<TopicPartition> all = Set.of(WAITING, OTHER, new TopicPartition("usage", 2));
+        all.forEach(partition -> offsets.place(partition, Uuid.ONE_UUID, Places.FIRST));
         while (deliveries.hasRoomFor(WAITING, all.size())) {
             send(WAITING, "waiting", 1 << 20);
         }
 
-        assertThat(deliveries.readable(all, 2)).hasSize(2).doesNotContain(WAITING);
-        assertThat(deliveries.readable(all, 1)).isEmpty();
+        assertThat(readable(2, Duration.ofDays(1))).hasSize(2).doesNotContain(WAITING);
+        assertThat(readable(1, Duration.ofDays(1))).isEmpty();
 
         receipts.forEach(receipt -> receipt.complete(COUNTED));
         deliveries.settle(Duration.ZERO);
-        assertThat(deliveries.readable(all, 1)).isEqualTo(all);
+        assertThat(readable(1, Duration.ofDays(1))).isEqualTo(all);
     }
 
-    /** Expected to fail: see the README's known issues. */
     @Test
     void aPartitionIsReadHoweverManyOthersWait() {
         int partitions = (int) KafkaSettings.MOST_KEPT_FETCHES + 1;
         Set<TopicPartition> all = IntStream.range(0, partitions)
                 .mapToObj(number -> new TopicPartition("usage", number))
                 .collect(Collectors.toSet());
+        OffsetAndMetadata next = new OffsetAndMetadata(7, Optional.of(3), "");
         for (TopicPartition waiting : all) {
+            offsets.place(waiting, Uuid.ONE_UUID, Places.FIRST);
+            offsets.track(waiting, new ConsumerRecords<>(Map.of(), Map.of(waiting, next)));
             while (!waiting.equals(OTHER) && deliveries.hasRoomFor(waiting, partitions)) {
                 send(waiting, "waiting", (int) deliveries.pollBytes(partitions));
             }
         }
         assertThat(deliveries.hasRoomFor(OTHER, partitions)).isTrue();
 
-        Set<TopicPartition> readable = deliveries.readable(all, KafkaSettings.MOST_KEPT_FETCHES);
+        Map<TopicPartition, Long> outOfRange = readable(KafkaSettings.MOST_KEPT_FETCHES, Duration.ZERO).stream()
+                .collect(Collectors.toMap(
+                        each -> each, each -> positions.getOrDefault(each, next).offset()));
+        assertThat(outOfRange).as("until their fetches are gone").doesNotContainKey(OTHER);
+        assertThat(offsets.noteDropped(outOfRange)).isTrue();
+        assertThat(offsets.noteDropped(Map.of(OTHER, next.offset()))).isFalse();
 
-        assertThatThrownBy(() -> assertThat(readable).contains(OTHER)).isInstanceOf(AssertionError.class);
+        assertThat(readable(KafkaSettings.MOST_KEPT_FETCHES, Duration.ZERO)).containsExactly(OTHER);
+
+        receipts.forEach(receipt -> receipt.complete(COUNTED));
+        deliveries.settle(Duration.ZERO);
+        assertThat(readable(KafkaSettings.MOST_KEPT_FETCHES, Duration.ZERO)).isEqualTo(all);
+        assertThat(outOfRange.keySet()).allMatch(partition -> next.equals(positions.get(partition)));
+    }
+
+    private Set<TopicPartition> readable(long mostKept, Duration keepFor) {
+        return new Throttle(deliveries, offsets, mostKept, keepFor).preparePoll();
     }
 
     private void send(TopicPartition partition, String name, int bytes) {

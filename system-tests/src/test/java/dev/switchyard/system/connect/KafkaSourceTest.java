@@ -3,6 +3,7 @@ package dev.switchyard.system.connect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.cli.Switchyard;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.system.TestCluster;
 import io.cloudevents.CloudEvent;
@@ -161,6 +162,34 @@ class KafkaSourceTest {
     }
 
     @Test
+    void partitionsThatDropTheirFetchesWhileTheyWaitLoseNoRecord() throws Exception {
+        broker.createTopic("wide", 24, Map.of());
+        produce(record("wide", Events.json("wide", "calls", "first", time, 1)));
+        // This heap has room for the fetches of 10 partitions.
+        Process source = CHILDREN.start(
+                Children.javaCommand(List.of("-Xmx128m"), Switchyard.class.getName(), sourceArguments("wide")));
+        TestCluster.await("the source runs", () -> broker.settled("wide") == 1);
+
+        CLUSTER.local().names().forEach(node -> CLUSTER.local().signal(node, "STOP"));
+        try {
+            for (int id = 0; id < 48_000; id++) {
+                byte[] event = Events.json("wide", "calls", id, time, 1).getBytes(UTF_8);
+                producer.send(new ProducerRecord<>("wide", id % 24, null, event));
+            }
+            producer.flush();
+            TestCluster.await(
+                    "it waits for verdicts", () -> CHILDREN.output(source).contains("Waiting for verdicts"));
+        } finally {
+            CLUSTER.local().names().forEach(node -> CLUSTER.local().signal(node, "CONT"));
+        }
+        CLUSTER.local().awaitReady();
+        TestCluster.await("every record is settled", () -> broker.settled("wide") == 48_001);
+        Children.kill(source);
+
+        assertThat(Events.totals(CLUSTER, "wide", time)).containsExactly("calls 48001 48001");
+    }
+
+    @Test
     void aMisspeltTopicOrAnUnsafeSettingIsRefusedByName(@TempDir Path dir) throws IOException {
         Path unsafe = Files.writeString(dir.resolve("unsafe.properties"), "enable.auto.commit=true");
 
@@ -199,8 +228,13 @@ class KafkaSourceTest {
     }
 
     private static Process source(String topic) throws IOException {
-        return CHILDREN.switchyard(
-                "source", "kafka", "--dir", CLUSTER.dir(), "--config", config, "--topic", topic, "--group", topic);
+        return CHILDREN.switchyard(sourceArguments(topic));
+    }
+
+    private static Object[] sourceArguments(String topic) {
+        return new Object[] {
+            "source", "kafka", "--dir", CLUSTER.dir(), "--config", config, "--topic", topic, "--group", topic
+        };
     }
 
     private static void awaitProgress(String group) {
