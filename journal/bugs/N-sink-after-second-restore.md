@@ -6,7 +6,7 @@
 
 **Cause.** A takeover kept the schema's positions, and only removed rows.
 
-**Fix.** A takeover reads both feeds again from their start, and takes the adjustments that return out of `superseded_adjustments`. Windows that return keep a copy in `superseded_windows`, which the warning still counts.
+**Fix.** A takeover reads both feeds again from their start, and takes the adjustments that return out of `superseded_adjustments`. Windows that return [leave `superseded_windows` too](N-sink-keeps-returned-windows-aside.md).
 
 **Cost.** After a restore the sink goes through the whole history once.
 

@@ -8,11 +8,13 @@ import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Csv;
 import dev.switchyard.connectors.Line;
 import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Window;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -51,9 +53,7 @@ final class Copier {
         do {
             page = api.changes(schema.position(Schema.Position.WINDOWS), CHANGES_A_PAGE, wait)
                     .changes();
-            List<Change> wanted = page.stream()
-                    .filter(change -> schema.selection().wants(change.window().sizeS(), change.start(), logTime))
-                    .toList();
+            List<Change> wanted = wanted(page, logTime);
             storeSideBySide(wanted);
             stored += wanted.size();
             if (!page.isEmpty()) {
@@ -62,6 +62,26 @@ final class Copier {
             }
         } while (page.size() == CHANGES_A_PAGE);
         return stored;
+    }
+
+    /** Stores these ahead of their turn, if the cluster has them, and moves no position. */
+    void copyOnly(Set<Window> windows, Instant logTime) {
+        List<Change> page = api.changes(0, CHANGES_A_PAGE, Duration.ZERO).changes();
+        while (!page.isEmpty()) {
+            storeSideBySide(wanted(page, logTime).stream()
+                    .filter(change -> windows.contains(change.window()))
+                    .toList());
+            page = page.size() < CHANGES_A_PAGE
+                    ? List.of()
+                    : api.changes(page.get(page.size() - 1).position(), CHANGES_A_PAGE, Duration.ZERO)
+                            .changes();
+        }
+    }
+
+    private List<Change> wanted(List<Change> changes, Instant logTime) {
+        return changes.stream()
+                .filter(change -> schema.selection().wants(change.window().sizeS(), change.start(), logTime))
+                .toList();
     }
 
     /**

@@ -89,11 +89,11 @@ final class PostgresSink {
                 connections.add(Sql.open(database, schemaName));
             }
             Schema schema = open(connections.get(0), extent, follow);
-            new Takeover(api, connections.get(0), extent).finish();
+            Copier copier = new Copier(api, schema, connections, threads);
+            new Takeover(api, connections.get(0), extent).finish(windows -> copier.copyOnly(windows, first.logTime()));
             Coverage coverage = new Coverage(connections.get(0), schema, extent.settings());
             coverage.hideDroppedSizes();
             Restating restating = follow ? null : Restating.now(api, Instant.MIN, Instant.MAX);
-            Copier copier = new Copier(api, schema, connections, threads);
             for (ClusterFacts now = first; now.clusterId().equals(extent.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
                 boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, null, Duration.ZERO);

@@ -7,6 +7,8 @@ import dev.switchyard.core.backup.Era;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +21,24 @@ import org.slf4j.LoggerFactory;
  */
 final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+    /** A copy goes only if each of its rows is back. One that was not sealed may have grown since. */
+    private static final String FORGET_RETURNED = """
+            WITH returned AS (
+                SELECT replaced_by, window_s, window_start FROM (
+                    SELECT replaced_by, window_s, window_start, bool_or(old.sealed) AS sealed
+                    FROM superseded_windows AS old JOIN windows USING (window_s, window_start)
+                    WHERE window_s = ? AND window_start = ? GROUP BY 1, 2, 3) AS aside
+                WHERE NOT EXISTS (
+                    SELECT FROM superseded_totals AS old
+                    LEFT JOIN totals AS new USING (window_s, window_start, tenant, meter_sha256)
+                    WHERE (replaced_by, window_s, window_start) = (aside.replaced_by, aside.window_s, aside.window_start)
+                    AND (new.count, new.sum, new.without_value, new.value)
+                        IS DISTINCT FROM (old.count, old.sum, old.without_value, old.value)
+                    AND (aside.sealed OR coalesce(new.count, 0) <= old.count))
+            ), gone AS (
+                DELETE FROM superseded_totals WHERE (replaced_by, window_s, window_start) IN (TABLE returned)
+            )
+            DELETE FROM superseded_windows WHERE (replaced_by, window_s, window_start) IN (TABLE returned)""";
 
     private final ClusterApi api;
     private final Sql sql;
@@ -31,7 +51,8 @@ final class Takeover {
         this.cluster = cluster;
     }
 
-    void finish() {
+    /** @param copy stores windows of the cluster in the schema */
+    void finish(Consumer<Set<Window>> copy) {
         if (isDue()) {
             List<Window> all = windows("windows");
             sql.commit();
@@ -43,6 +64,7 @@ final class Takeover {
                 }
             }
             sql.commit();
+            takeBackWindows(copy);
             AdjustmentPages.read(
                     api,
                     0,
@@ -62,6 +84,24 @@ final class Takeover {
     private boolean isDue() {
         return !sql.query("SELECT 1 FROM feed WHERE taking_over AND cluster = ? FOR UPDATE", cluster.clusterId())
                 .isEmpty();
+    }
+
+    /**
+     * This backup may have windows that an earlier takeover set aside. It may also have other totals for the same times, from
+     * the cluster that lacked them, so only the rows can tell.
+     */
+    private void takeBackWindows(Consumer<Set<Window>> copy) {
+        Set<Window> restored = windows("superseded_windows").stream()
+                .filter(window -> restoredBy(window) != null)
+                .collect(Collectors.toSet());
+        sql.commit();
+        if (!restored.isEmpty()) {
+            copy.accept(restored);
+        }
+        for (Window window : restored) {
+            sql.update(FORGET_RETURNED, window.sizeS(), Instant.ofEpochSecond(window.startS()));
+            sql.commit();
+        }
     }
 
     /** @param positions all that the cluster has, after the last call's and up to this one */

@@ -405,6 +405,44 @@ class PostgresSinkTest {
     }
 
     @Test
+    void aWindowThatReturnsAtASecondRestoreIsNoLongerSetAside(@TempDir Path dir) throws IOException {
+        Path backup = dir.resolve("history.backup");
+        send(CLUSTER, "back", 5);
+        awaitSealed(CLUSTER, send(CLUSTER, "back", 70));
+        CLUSTER.done("backup", backup);
+        // As if the charter had first been founded from an older backup, which lacked every window.
+        String setAside = """
+                WITH moved AS (DELETE FROM back.windows WHERE sealed RETURNING *)
+                INSERT INTO back.superseded_windows SELECT (SELECT cluster FROM back.feed), * FROM moved;
+                WITH moved AS (DELETE FROM back.totals RETURNING *)
+                INSERT INTO back.superseded_totals SELECT (SELECT cluster FROM back.feed), * FROM moved;
+                UPDATE back.feed SET founded_s = founded_s - 1;
+                """;
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
+            fresh.done("restore", backup);
+            sink(fresh, "back").exits(0);
+            // The large windows were set aside before they had sealed, with fewer events.
+            postgres.sql(setAside + """
+                    UPDATE back.superseded_windows SET sealed = false WHERE window_s = 4;
+                    UPDATE back.superseded_totals SET count = count - 1 WHERE window_s = 4""");
+            sink(fresh, "back").exits(0);
+            assertThat(postgres.sql("SELECT window_s FROM back.superseded_windows"))
+                    .isEmpty();
+            assertThat(postgres.sql("SELECT sum FROM back.superseded_totals")).isEmpty();
+
+            // The cluster has this window, but not these totals, which may be the only copy.
+            postgres.sql(setAside
+                    + "UPDATE back.superseded_totals SET sum = 71 WHERE tenant = 'back' AND sum = 70 AND window_s = 2");
+            sink(fresh, "back").exits(0);
+        }
+
+        assertThat(postgres.sql("SELECT window_s FROM back.superseded_windows")).containsExactly("2");
+        assertThat(postgres.sql("SELECT sum FROM back.superseded_totals")).containsExactly("71");
+        assertThat(inView("back")).containsExactly("2 75", "4 75");
+    }
+
+    @Test
     void aRestatementThatFailsHalfWayIsNotCopiedUntilItIsAbandoned() throws IOException {
         Instant from = Instant.ofEpochSecond(Instant.now().getEpochSecond() / 600 * 600 - 7200);
         Instant to = from.plusSeconds(600);
