@@ -7,8 +7,7 @@
 **Cause.** A repair copied the guard's rows, whichever builds had computed them.
 
 **Fix.** An order to recompute carries the tick of the base's last fence. Windows that opened by then are replayed, and the result replaces the
-guard's rows too. If either version is patched while the recompute is held, it starts again as a plain replay. If the log no longer has a window's
-events, the guard's own repair still copies the rows that it has, and the trail names the gap.
+guard's rows too. If either version is patched while the recompute is held, it starts again as a plain replay.
 
 **It came back.** The tester of the fixes to control, a model, sealed 11 again by patching both versions after a rollback. The old guard then only repairs its windows (F77), and
 that path copied rows with no replay, since a replay ran the candidate's build. Reading found one more way: repair first, then patch the base to the candidate's code. A late event
@@ -16,24 +15,22 @@ then adds the same to both sides, no difference shows, and the mix seals.
 
 **Second fix.** Such a repair has a lane of its own kind, `GUARD_REPLAY`, in which the base's present build computes the guarded buckets. It starts again if the base is patched meanwhile,
 and control repeats a finished one after each patch of the base. `patch --recompute` of a base is refused unless the log outlasts the windows that it guards, so a later repair
-finds its events. After a plain `patch` and with too short a log, the repair still copies what each build computed. That is what a plain patch does to the base's own windows, and no
-build can compute events that are gone.
+finds its events.
 
 **A race in that fix.** The tester of the fixes, a model, sealed 11 a third time with one node that took 14 s to load the base's patch. The repair was repeated only after the base's fence, and
 a window sealed before that. Now `patch --recompute` holds the candidate's windows in the same entry, and the leader does so as soon as it sees a plain patch. The replay begins after the fence.
 The simulator's checker does not see this race: it accepts a sealed window with the base's rows up to a repair and the candidate's after it.
 
-**Still open.** That case of a plain `patch` with too short a log is a known issue, which `repair_without_log_keeps_both_builds.py` shows. Three fixes were weighed, and none was built.
-Holding the window gains nothing: its events are gone, so only `waive` could free it, with the candidate's wrong rows. Refusing the patch would leave a stuck or wrong base
-in place until the guard ends, and a stuck base keeps the guard from ending. The nodes now keep the log of a guard's unsealed windows (N-guard-repair-strands-backfills), but control still judges by
-the retention alone, so it orders no replay. What is left to try is to tell `Scope` and the simulator's logs. Control may count only on windows that are not yet due: its news of what has sealed
-can be older than a node's, which has then trimmed. So a window that a stuck base has kept from sealing needs more than that.
+**With a short log.** After a plain `patch`, a repair still sealed 11. The nodes kept the log of a guard's unsealed windows (N-guard-repair-strands-backfills), but control judged by the retention, and ordered no replay.
+It cannot count on that log when the repair begins: its news of what has sealed can be older than a node's, which has then trimmed. But the ledger's hold fixes what has sealed, also for windows that a stuck base has made overdue.
+So the entry that would end the hold says how much log the guards have kept, and the repair begins again if that reaches more windows. Nodes, control and the simulator share the rule, `GuardedLog`.
+A guard that release 0.3 began kept no log, so control does not count on it.
 
 **Rejected.** Having the base's recompute replace its guard rows at once. That would roll back a finished ramp between the two commands that fix a shared bug, and one version's
 hold would have to stop another's sealing.
 
-**Cost.** Such a repair reads the log again, once for each patch of the base, and the candidate's windows do not seal meanwhile. Lanes have one more role, which `status` shows as `guard`.
+**Cost.** Such a repair reads the log again, once for each patch of the base, and the candidate's windows do not seal meanwhile. With a short retention it reads the retained part twice. Lanes have one more role, which `status` shows as `guard`.
 
-**Test.** `GuardingTest`: `aRepairAfterTheBaseWasPatchedSealsOneBuildsRows`, `anOldGuardsRepairAfterBothWerePatchedSealsOneBuildsRows` and
+**Test.** `GuardingTest`: `aRepairReplaysTheLogThatItsGuardKeptPastTheRetention`, `aRepairAfterTheBaseWasPatchedSealsOneBuildsRows`, `anOldGuardsRepairAfterBothWerePatchedSealsOneBuildsRows` and
 `anOldGuardsRepairFollowsAPatchOfTheBaseThoughNothingDiffersAfterIt`. `RecomputeRulesTest`: `aBaseIsRecomputedOnlyIfTheLogOutlastsTheWindowsThatItGuards` and
 `windowsWithCopiedRowsAreHeldFromABasesPatchUntilItsNewBuildHasReplayedThem`. The simulator catches the replay's removal.

@@ -11,8 +11,8 @@ Reading found one more way: a failed patch of the candidate to the base's code m
 
 **Rejected.** Beginning the repair in the entry that refuses the build. That entry does not say which windows have sealed, so the replay would have no start.
 
-**Left.** A plain `patch` of the base is never refused. In the same race the window may seal with rows of both its builds, as the base's own windows do.
+**A plain patch too.** The same tester read that a plain `patch` of the base had this race, and on a real cluster it sealed 11. It now follows the same rule.
 
 **Cost.** That refusal, which lasts until the candidate's build has loaded or failed.
 
-**Test.** `RecomputeRulesTest.aBaseWithCopiedRowsIsNotRecomputedWhileTheCandidatesOwnRecomputeMayYetBeGivenUp`.
+**Test.** `RecomputeRulesTest.aBaseWithCopiedRowsIsNotPatchedWhileTheCandidatesOwnRecomputeMayYetBeGivenUp`.

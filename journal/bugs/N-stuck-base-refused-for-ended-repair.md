@@ -1,11 +1,11 @@
-# A stuck base's recompute is refused for a repair that has ended
+# A stuck base's recompute was refused for a repair that had ended
 
-**Found by** a tester of guards, a model. **Open.**
+**Found by** a tester of guards, a model.
 
-**How it shows.** One candidate's windows were repaired from two bases, and the earlier base is stuck. Its `patch --recompute` is refused, since the windows "are taking" the other base's rows. No number is wrong, and a plain `patch` is not subject to that rule.
+**How it showed.** One candidate's windows were repaired from two bases, and the earlier base was stuck. Its `patch --recompute` was refused, since the windows "are taking" the other base's rows.
 
-**Cause.** `RecomputeRules.holdCopiesOf` takes a repair to have ended once the candidate has sealed past it, which the stuck base prevents.
+**Cause.** Control took a repair to have ended once the candidate had sealed past it, which the stuck base prevented.
 
-**Tries.** None, for lack of time. The command would have to carry the ledger's word on whether the candidate is still held.
+**Fix.** A command's entry lists the versions that the ledger still holds. Older entries have no list, and do what they did.
 
-**Test.** `system-tests/known-issues/stuck_base_refused_for_good.py`, which is expected to fail.
+**Test.** `RecomputeRulesTest.aRepairEndsWhenTheLedgerSaysSoThoughAStuckBaseLetsNothingSeal`.

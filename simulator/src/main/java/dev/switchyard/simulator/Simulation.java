@@ -59,7 +59,11 @@ final class Simulation {
                 false,
                 FIRST_JOB);
         referee = new Referee(world, charter);
-        cluster = new Cluster(world, charter, referee::committed);
+        cluster = new Cluster(
+                world,
+                charter,
+                referee::committed,
+                () -> referee.ledger().reads().sealedThroughS());
         client = new Client(cluster, referee);
         world.note(nodes + " nodes, " + settings + ", " + retention);
     }

@@ -81,6 +81,22 @@ class FenceTest {
     }
 
     @Test
+    void aRepairListsNoBackfillOfAWindowThatItHasNoLogForUnlessItsOrderIsOlder() {
+        tickThrough(1);
+        adjust(new AdjustmentSlice.Basis(0, 5, 5), WINDOW);
+        LedgerOrder hold = LedgerOrder.hold(
+                "v1", timeline.timeS(), "v1-b1", null, WINDOW.startS(), new LedgerOrder.Reach(0, 0, false, 0, null));
+        LedgerOrder older = hold.replacement(timeline.timeS(), Map.of("v1", timeline.timeS()));
+
+        give(hold);
+        give(older.sparingBackfills());
+        assertThat(ledger.reads().staleBackfills()).isEmpty();
+        give(hold);
+        give(older);
+        assertThat(ledger.reads().staleBackfills()).hasSize(1);
+    }
+
+    @Test
     void itAlsoListsThoseThatMadeNoRowOrThatAnotherVersionComputed() {
         tickThrough(1);
         List<AdjustmentBlock> dropped = List.of(

@@ -112,6 +112,22 @@ class GuardingTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aRepairReplaysTheLogThatItsGuardKeptPastTheRetention(boolean keepsBuild) {
+        script.order(new Command.SetRetention(5L, Map.of()));
+        completePlan(0);
+        script.until(3900);
+        if (keepsBuild) {
+            script.order(new Command.Rollback());
+            script.order(new Command.Patch("v2", null, Map.of("scale", "100"), null));
+        }
+        script.order(new Command.Patch("v1", null, Map.of("scale", "10"), null));
+        sendAt(5400, "calls", "e");
+
+        assertThat(sealedHour()).isEqualTo("v2 counts 5 and sums 4010");
+    }
+
+    @ParameterizedTest
     @CsvSource({"true, false", "false, true", "true, true"})
     void anOldGuardRepairsItsWindowsButTakesBackNoLaterPatchOrRamp(boolean patched, boolean ramped) {
         completePlan(0);

@@ -137,8 +137,12 @@ public record StaleBackfills(SortedStore store) {
             GuardTerms guard = routing.guardOf(window.startS());
             boolean everyWindow = reach.onlyGuard() == 0;
             boolean reached = everyWindow || (guard != null && order.follows(guard));
-            boolean outdated =
-                    everyWindow ? !wasCompared(window, order, guard) : order.outdatesGuardAt(window.startS());
+            boolean spared = reach.sparesBackfills()
+                    && !order.replays(window.startS())
+                    && (guard == null || !order.follows(guard));
+            boolean outdated = everyWindow
+                    ? !spared && !wasCompared(window, order, guard)
+                    : order.outdatesGuardAt(window.startS());
             // One that is listed already must now follow this recompute.
             boolean stale = reached && (outdated || all().stream().anyMatch(same));
             if (stale && !Sealing.covers(order.sealedS(), window, routing, settings)) {

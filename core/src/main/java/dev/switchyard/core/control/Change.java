@@ -56,6 +56,7 @@ public sealed interface Change {
      * @param guards false in entries up to release 0.2, whose plans held no window from sealing
      * @param recomputing whether the ledger had yet to finish a recompute of the command's version
      * @param refusalHolds false in older entries, where a refused stop overtook other commands only before the first ramp
+     * @param held the versions whose recomputes the ledger had yet to finish; null in older entries, where a plain patch held nothing
      */
     record Order(
             Request request,
@@ -65,7 +66,8 @@ public sealed interface Change {
             @Nullable Map<String, Long> sealedS,
             boolean guards,
             boolean recomputing,
-            boolean refusalHolds)
+            boolean refusalHolds,
+            @Nullable List<String> held)
             implements Change {}
 
     /**
@@ -88,8 +90,13 @@ public sealed interface Change {
      * A version's recomputed rows have caught up.
      *
      * @param sealedS which windows were sealed when the ledger began to hold the rest
+     * @param logAfterS the log after this tick is there, whatever the retention; null in older entries
      */
-    record Replace(long revision, String version, Map<String, Long> sealedS) implements Change {}
+    record Replace(
+            long revision,
+            String version,
+            Map<String, Long> sealedS,
+            @Nullable Long logAfterS) implements Change {}
 
     /** Workers have loaded a new build, or cannot. */
     record Loaded(String version, String build, @Nullable String error) implements Change {}

@@ -333,7 +333,9 @@ public final class ControlState {
         if (command instanceof Command.Deploy deploy) {
             return versions.deploy(deploy);
         } else if (command instanceof Command.Patch patch) {
-            return patch.recompute() ? recomputes.patch(patch, order) : versions.patch(patch);
+            return patch.recompute()
+                    ? recomputes.patch(patch, order)
+                    : new CopiedRowsRules(this, actor).patch(patch, order);
         } else if (command instanceof Command.Retire retire) {
             return versions.retire(retire.version(), order.objection());
         } else if (command instanceof Command.RampSet set) {

@@ -5,10 +5,8 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a version's unsealed windows right: the guard's repair, {@code --recompute} by hand, and the waiver. */
@@ -40,7 +38,7 @@ final class RecomputeRules {
             }
         }
         Outcome patched = versions.patch(patch);
-        holdCopiesOf(version, sealedS);
+        copies().holdCopiesOf(version, order);
         if (state.isUpgraded()
                 && scope.replayAfterS() == null
                 && state.timeline.routing().newest().owners().containsKey(version)) {
@@ -49,44 +47,6 @@ final class RecomputeRules {
         }
         hold(version, patched.reply().path("build").asText(), like, scope, supersedes);
         return recomputing(patched, version);
-    }
-
-    /** At once, since the base's new build may add to those windows before the leader next looks. */
-    private void holdCopiesOf(String base, Map<String, Long> sealedS) {
-        for (GuardTerms terms : recomputes().activeGuards(sealedS)) {
-            LedgerOrder last = recomputes().lastOrder(terms.candidate());
-            if (!terms.base().equals(base)
-                    || last == null
-                    || !recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
-                continue;
-            }
-            boolean held = last.kind() == LedgerOrder.Kind.HOLD;
-            if (!last.repairsOnly()) {
-                holdAfterOwnRecompute(terms, last, sealedS);
-                continue;
-            }
-            // A repair from this base begins again for all of its guards. One from another base cannot take these in.
-            boolean ended = !held && sealedS.getOrDefault(terms.candidate(), 0L) > last.atS();
-            Refusal.unless(
-                    ended || base.equals(last.like()),
-                    "%s's windows are taking %s's rows, and must then take %s's; try again once that is done"
-                            .formatted(terms.candidate(), last.like(), base));
-            if (!held) {
-                repairOnly(terms, sealedS);
-            }
-        }
-    }
-
-    /** The candidate's own recompute replaces the copies, unless its build fails to load. Then they would be free to seal. */
-    private void holdAfterOwnRecompute(GuardTerms terms, LedgerOrder last, Map<String, Long> sealedS) {
-        if (last.kind() == LedgerOrder.Kind.RELEASE) {
-            repairOnly(terms, sealedS);
-        } else if (last.kind() == LedgerOrder.Kind.HOLD) {
-            Refusal.unless(
-                    VersionRules.deployed(state.config, terms.candidate()).trial() == null,
-                    "%s's new build is loading, and its windows have %s's rows; try again once that is done"
-                            .formatted(terms.candidate(), terms.base()));
-        }
     }
 
     Outcome rollback(Change.Order order) {
@@ -115,12 +75,13 @@ final class RecomputeRules {
         } else {
             state.note(actor, "repair", repair.reason(), null);
             if (state.isUpgraded() && (hasMovedOn(terms) || recomputes().hasCopiesOfOlderBuild(terms, state.config))) {
-                repairOnly(terms, repair.sealedS());
+                copies().repair(terms, repair.sealedS(), state.logKeptAfterS());
                 return;
             }
         }
         Build build = new VersionRules(state, actor).adopt(terms.candidate(), terms.base());
-        hold(terms.candidate(), build.id(), terms.base(), scope(terms.candidate(), terms.base(), repair.sealedS()), 0);
+        Scope scope = scope(terms.candidate(), terms.base(), repair.sealedS(), state.logKeptAfterS());
+        hold(terms.candidate(), build.id(), terms.base(), scope, 0);
     }
 
     /** Whether an operator has since given the candidate other code or another ramp, which an old guard must not undo. */
@@ -141,53 +102,6 @@ final class RecomputeRules {
                         && ((rebuilt && !adopted) || known.isRampedAgain(terms)));
     }
 
-    /** The base's present build computes the guard's rows again, if an older one may have made some of them. */
-    private void repairOnly(GuardTerms terms, Map<String, Long> sealedS) {
-        String version = terms.candidate();
-        String build = VersionRules.deployed(state.config, version).build().id();
-        String model = VersionRules.deployed(state.config, terms.base()).build().id();
-        List<GuardTerms> guards = withOutdatedPeers(terms, sealedS);
-        if (state.isChangingBuild(terms.base())) {
-            // With no build to credit, it is begun again once the base has settled.
-            var waits = LedgerOrder.Reach.ofGuards(guards, 0, null);
-            long epoch = give(LedgerOrder.hold(version, state.timeS(), build, terms.base(), null, waits));
-            state.note(
-                    actor, "recompute", "%s's windows wait for %s's new build".formatted(version, terms.base()), epoch);
-            return;
-        }
-        Recomputes known = recomputes();
-        long likeSinceS = likeSinceS(terms.base());
-        var reach = LedgerOrder.Reach.ofGuards(guards, likeSinceS, model);
-        // A window that still gets events is repaired again and again, and one replay is enough.
-        LedgerOrder last = known.lastOrder(version);
-        boolean replayed = last != null && last.kind() == LedgerOrder.Kind.REPLACE && reach.equals(last.reach());
-        Scope scope = Scope.of(
-                state,
-                version,
-                sealedS,
-                window -> !replayed
-                        && window.startS() <= likeSinceS
-                        && guards.stream().anyMatch(each -> known.isGuardedBy(each, window)));
-        long epoch = give(LedgerOrder.hold(version, state.timeS(), build, terms.base(), scope.replayAfterS(), reach));
-        String gap = scope.gap() == null ? "" : "; its older builds' too, unless the log has them: " + scope.gap();
-        state.note(
-                actor,
-                "recompute",
-                "%s keeps its build, and its windows of the earlier ramp take %s's rows%s"
-                        .formatted(version, terms.base(), gap),
-                epoch);
-    }
-
-    /** The guard, and each other one of the same two versions whose windows have copies of an older build's rows. */
-    private List<GuardTerms> withOutdatedPeers(GuardTerms terms, Map<String, Long> sealedS) {
-        Stream<GuardTerms> peers = recomputes().activeGuards(sealedS).stream()
-                .filter(each -> each.number() != terms.number()
-                        && each.candidate().equals(terms.candidate())
-                        && each.base().equals(terms.base())
-                        && recomputes().hasCopiesOfOlderBuild(each, state.config));
-        return Stream.concat(Stream.of(terms), peers).toList();
-    }
-
     /** From now on the ledger takes commits only from this build of the version, or a later one. */
     void fence(String version, String build) {
         Build running = state.config.builds().get(version);
@@ -205,32 +119,56 @@ final class RecomputeRules {
         if (hold == null) {
             return;
         }
-        for (GuardTerms terms : recomputes().guards()) {
-            if (hold.repairsOnly() && hold.follows(terms) && recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
-                repairOnly(terms, replace.sealedS());
-                return;
-            }
+        if (beginsAgain(hold, replace)) {
+            return;
         }
-        if (hasLostItsModel(hold)) {
-            Scope scope = scope(hold.version(), null, replace.sealedS());
-            if (scope.needed() && scope.gap() == null) {
-                hold(hold.version(), hold.build(), null, scope, 0);
-                return;
-            }
-        }
-        if (hold.reach() != null && !hold.repairsOnly() && hold.replayAfterS() == null) {
-            // It needed no replay then, but unguarded windows may have opened since, under the old build.
-            Scope scope = scope(hold.version(), hold.like(), replace.sealedS());
-            if (scope.replayAfterS() != null) {
-                hold(hold.version(), hold.build(), hold.like(), scope, 0);
-                return;
-            }
-        }
-        long epoch = give(hold.replacement(state.timeS(), replace.sealedS()));
+        LedgerOrder order = hold.replacement(state.timeS(), replace.sealedS());
+        long epoch = give(replace.logAfterS() == null ? order : order.sparingBackfills());
         String detail = hold.repairsOnly()
                 ? "%s's windows of the earlier ramp now have %s's rows".formatted(hold.version(), hold.like())
                 : "%s's unsealed windows now have the rows of build %s".formatted(hold.version(), hold.build());
         state.note(actor, "recomputed", detail, epoch);
+    }
+
+    /** Only now is it certain which windows are held, and so how much log their guards have kept. */
+    private boolean beginsAgain(LedgerOrder hold, Change.Replace replace) {
+        Map<String, Long> sealedS = replace.sealedS();
+        boolean knowsLog = replace.logAfterS() != null;
+        long keptS = Math.min(state.logKeptAfterS(), Objects.requireNonNullElse(replace.logAfterS(), Long.MAX_VALUE));
+        if (hold.repairsOnly()) {
+            for (GuardTerms terms : recomputes().guards()) {
+                if (hold.follows(terms) && recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
+                    copies().repair(terms, sealedS, keptS);
+                    return true;
+                }
+            }
+            return knowsLog && copies().widen(hold, sealedS, keptS);
+        }
+        boolean lostItsModel = hasLostItsModel(hold);
+        if (lostItsModel) {
+            Scope scope = scope(hold.version(), null, sealedS, keptS);
+            Scope required = knowsLog
+                    ? Scope.of(
+                            state,
+                            hold.version(),
+                            sealedS,
+                            keptS,
+                            window -> recomputes().follows(hold, window))
+                    : scope;
+            if (scope.needed() && required.gap() == null) {
+                hold(hold.version(), hold.build(), null, scope, 0);
+                return true;
+            }
+        }
+        if (hold.reach() != null && ((knowsLog && !lostItsModel) || hold.replayAfterS() == null)) {
+            // Unguarded windows may also have opened since, under the old build.
+            Scope scope = scope(hold.version(), hold.like(), sealedS, keptS);
+            if (scope.startsBefore(hold)) {
+                hold(hold.version(), hold.build(), hold.like(), scope, 0);
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether the version or its model has been patched since, so that the one's rows cannot stand for the other's. */
@@ -356,11 +294,12 @@ final class RecomputeRules {
         if (sealedS == null) {
             throw Refusal.because("the ledger does not answer, so its unsealed windows are unknown; try again");
         }
-        Scope scope = scope(version, like, sealedS);
+        Scope scope = scope(version, like, sealedS, state.logKeptAfterS());
         refuseGap(scope.gap());
         if (state.isUpgraded()) {
             // Such a guard has not kept the candidate's backfills right, and only the log can restate them.
-            refuseGap(Scope.of(state, version, sealedS, this::mayDiffer).gap());
+            refuseGap(Scope.of(state, version, sealedS, state.logKeptAfterS(), this::mayDiffer)
+                    .gap());
         }
         return scope;
     }
@@ -377,14 +316,14 @@ final class RecomputeRules {
                         : "cannot recompute: " + gap + "; keep more of it with: switchyard retention --log TIME");
     }
 
-    private Scope scope(String version, @Nullable String like, Map<String, Long> sealedS) {
+    private Scope scope(String version, @Nullable String like, Map<String, Long> sealedS, long keptS) {
         Recomputes known = recomputes();
         long likeSinceS = likeSinceS(like);
-        return Scope.of(state, version, sealedS, window -> !known.hasRowsOf(like, likeSinceS, version, window));
+        return Scope.of(state, version, sealedS, keptS, window -> !known.hasRowsOf(like, likeSinceS, version, window));
     }
 
     /** When the model's older builds last could commit, or now if they still can. */
-    private long likeSinceS(@Nullable String like) {
+    long likeSinceS(@Nullable String like) {
         return like != null && state.unfenced().contains(like)
                 ? state.timeS()
                 : recomputes().fencedAtS(like);
@@ -411,7 +350,7 @@ final class RecomputeRules {
     }
 
     /** In an epoch that is otherwise like the last. Returns its number. */
-    private long give(LedgerOrder order) {
+    long give(LedgerOrder order) {
         Epoch newest = state.timeline.routing().newest();
         GuardTerms guard = newest.guard();
         boolean endsGuard = guard != null
@@ -430,7 +369,11 @@ final class RecomputeRules {
                 version);
     }
 
-    private Recomputes recomputes() {
+    private CopiedRowsRules copies() {
+        return new CopiedRowsRules(state, actor);
+    }
+
+    Recomputes recomputes() {
         return new Recomputes(state.timeline, state.settings);
     }
 }

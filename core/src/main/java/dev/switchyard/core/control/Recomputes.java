@@ -46,6 +46,11 @@ public record Recomputes(Timeline timeline, Settings settings) {
         return last != null && last.kind() == LedgerOrder.Kind.HOLD ? last : null;
     }
 
+    /** Nodes trim no log meanwhile. */
+    public boolean holdsAny() {
+        return lastOrders().keySet().stream().anyMatch(version -> hold(version) != null);
+    }
+
     /** Whether a ledger that has reached this epoch has yet to finish a recompute of the version. */
     public boolean isUnderWay(String version, long ledgerEpoch, Sealing sealing) {
         Epoch last = lastOrders().get(version);
@@ -134,6 +139,12 @@ public record Recomputes(Timeline timeline, Settings settings) {
     boolean isGuardedBy(GuardTerms terms, Window window) {
         GuardTerms guard = timeline.routing().guardOf(window.startS());
         return guard != null && guard.number() == terms.number();
+    }
+
+    /** Whether that order gives the window its guard's rows. */
+    boolean follows(LedgerOrder order, Window window) {
+        GuardTerms guard = timeline.routing().guardOf(window.startS());
+        return guard != null && order.follows(guard);
     }
 
     /** The tick of the version's last fence; 0 if it has none. */

@@ -1,6 +1,7 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Window;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -18,15 +19,15 @@ record Scope(
         @Nullable Long replayAfterS,
         @Nullable String gap) {
 
-    /** For a version's unsealed windows, of which some need a replay. */
-    static Scope of(ControlState state, String version, Map<String, Long> sealedS, Predicate<Window> replayed) {
+    /** For a version's unsealed windows, of which some need a replay, and a log that is whole after {@code keptS}. */
+    static Scope of(
+            ControlState state, String version, Map<String, Long> sealedS, long keptS, Predicate<Window> replayed) {
         Recomputes known = new Recomputes(state.timeline, state.settings);
         OptionalLong firstS = known.firstUnsealedS(version, sealedS, replayed);
         if (firstS.isEmpty()) {
             return new Scope(known.firstUnsealedS(version, sealedS, any -> true).isPresent(), null, null);
         }
         long afterS = state.timeline.tickBeforeS(firstS.getAsLong());
-        long keptS = state.logKeptAfterS();
         long trimmedS = state.timeline.tickBeforeS(keptS + 1) == 0 ? 0 : state.timeline.tickFromS(keptS);
         if (afterS >= trimmedS) {
             return new Scope(true, afterS, null);
@@ -34,6 +35,11 @@ record Scope(
         String gap = "%s has unsealed windows from %s, and the log is kept only from %s"
                 .formatted(version, Words.time(firstS.getAsLong()), Words.time(trimmedS));
         return new Scope(true, trimmedS < state.timeS() ? trimmedS : null, gap);
+    }
+
+    /** Whether it replays any log that the hold does not. */
+    boolean startsBefore(LedgerOrder hold) {
+        return replayAfterS != null && (hold.replayAfterS() == null || replayAfterS < hold.replayAfterS());
     }
 
     /** Why a guard's repair might find no log to replay with its base's next build; null if it will. */

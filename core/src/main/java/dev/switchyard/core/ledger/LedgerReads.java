@@ -173,6 +173,11 @@ public final class LedgerReads {
     }
 
     /** The position of the newest change. */
+    /** Every window that is due by this tick has sealed. */
+    public long sealedThroughS() {
+        return progress.sealedThroughS();
+    }
+
     public long position() {
         return book.position();
     }

@@ -48,8 +48,7 @@ final class Replacement {
 
     /** Whether the replay sees all of the window's events. */
     boolean replays(Window window) {
-        Long afterS = order.replayAfterS();
-        return afterS != null && window.startS() > afterS;
+        return order.replays(window.startS());
     }
 
     /** Whether a commit is of a tick that is not replaced. */

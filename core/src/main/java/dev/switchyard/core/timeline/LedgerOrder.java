@@ -36,6 +36,7 @@ public record LedgerOrder(
      * @param supersedes the epoch of the unfinished recompute whose place it took; 0 if there was none
      * @param modelBuild with {@code onlyGuard}, the build whose rows those windows get; null while they wait for a new one
      * @param alsoGuards other guards of the same two versions. A version has one hold at a time, and between two a window may seal.
+     * @param sparesBackfills whether the unguarded windows that it has no log for keep their backfills, as they do their rows
      */
     public record Reach(
             long likeSinceS,
@@ -43,19 +44,21 @@ public record LedgerOrder(
             boolean whole,
             long supersedes,
             @Nullable String modelBuild,
-            List<Long> alsoGuards) {
+            List<Long> alsoGuards,
+            boolean sparesBackfills) {
         public Reach {
             alsoGuards = Objects.requireNonNullElse(alsoGuards, List.of());
         }
 
         public Reach(long likeSinceS, long onlyGuard, boolean whole, long supersedes, @Nullable String modelBuild) {
-            this(likeSinceS, onlyGuard, whole, supersedes, modelBuild, List.of());
+            this(likeSinceS, onlyGuard, whole, supersedes, modelBuild, List.of(), false);
         }
 
         /** Of a repair that leaves the version its own code. */
         public static Reach ofGuards(List<GuardTerms> guards, long likeSinceS, @Nullable String modelBuild) {
             List<Long> numbers = guards.stream().map(GuardTerms::number).toList();
-            return new Reach(likeSinceS, numbers.get(0), false, 0, modelBuild, numbers.subList(1, numbers.size()));
+            return new Reach(
+                    likeSinceS, numbers.get(0), false, 0, modelBuild, numbers.subList(1, numbers.size()), false);
         }
 
         boolean includes(GuardTerms terms) {
@@ -122,6 +125,20 @@ public record LedgerOrder(
     public LedgerOrder credited() {
         String model = reach == null ? null : reach.modelBuild();
         return model == null ? this : new LedgerOrder(kind, version, atS, model, like, replayAfterS, sealedS, reach);
+    }
+
+    /** Whether the replay sees all events of the windows that start then. */
+    public boolean replays(long windowStartS) {
+        return replayAfterS != null && windowStartS > replayAfterS;
+    }
+
+    /** With {@link Reach#sparesBackfills}, if it leaves any window out for lack of log. */
+    public LedgerOrder sparingBackfills() {
+        if (reach == null || reach.whole() || repairsOnly()) {
+            return this;
+        }
+        Reach sparing = new Reach(reach.likeSinceS(), 0, false, reach.supersedes(), null, List.of(), true);
+        return new LedgerOrder(kind, version, atS, build, like, replayAfterS, sealedS, sparing);
     }
 
     /** What follows this hold. */

@@ -51,7 +51,7 @@ class OlderEntriesTest {
 
     private Outcome order(Command command, boolean guards) {
         Request request = new Request("r" + ++requests, "ana", command);
-        state.apply(new Change.Order(request, revision(), BucketSet.ALL, null, Map.of(), guards, false, false));
+        state.apply(new Change.Order(request, revision(), BucketSet.ALL, null, Map.of(), guards, false, false, null));
         return state.answer(request.id());
     }
 

@@ -37,7 +37,7 @@ class EpochJsonTest {
                             "v2",
                             4L,
                             Map.of("number", 7L),
-                            new LedgerOrder.Reach(3, 2, true, 1, "v2-b1", List.of(5L)));
+                            new LedgerOrder.Reach(3, 2, true, 1, "v2-b1", List.of(5L), true));
             epochs.add(new Epoch(
                     number,
                     4_000_000_000L + number,

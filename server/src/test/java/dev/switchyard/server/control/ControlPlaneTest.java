@@ -82,7 +82,7 @@ class ControlPlaneTest {
         state.apply(new Change.Joined(FOUNDERS));
         state.apply(new Change.Tick(1_800_000_000));
         Command create = new Command.CreateToken("reader", Tokens.hash("second"), Grant.Role.READ, null);
-        state.apply(new Change.Order(new Request("r", "ana", create), 0, null, null, null, true, false, true));
+        state.apply(new Change.Order(new Request("r", "ana", create), 0, null, null, null, true, false, true, null));
         peersKnow = new View(state.config(), state.roster(), state.timeline());
         try (ControlPlane plane = start("a", true)) {
             assertThat(List.of(rejoined.take(), rejoined.take(), rejoined.take()))

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LogForMendingTest {
@@ -56,7 +57,8 @@ class LogForMendingTest {
         timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), guard, null, SETTINGS);
         assertThat(neededAfterS()).isEqualTo(first.startS() - 1);
 
-        timeline = timeline.withTick(last.startS() + 5);
+        LongStream.rangeClosed(timeline.timeS(), last.startS() + 5)
+                .forEach(tickS -> timeline = timeline.withTick(tickS));
         sealThrough(SETTINGS.sealsAtS(first) - 1);
         assertThat(neededAfterS()).isEqualTo(first.startS() - 1);
         sealThrough(SETTINGS.sealsAtS(first));
@@ -74,6 +76,16 @@ class LogForMendingTest {
         answer(5, List.of());
         assertThat(neededAfterS()).isEqualTo(Long.MAX_VALUE);
         assertThat(questions).isEmpty();
+    }
+
+    @Test
+    void aGuardedWindowThatOpenedInAnOutageKeepsTheLogFromTheTickBeforeIt() {
+        long beforeS = timeline.timeS();
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", 0, List.of());
+        timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), guard, null, SETTINGS)
+                .withTick(WINDOW.endS() + 5);
+
+        assertThat(neededAfterS()).isEqualTo(beforeS);
     }
 
     private void sealThrough(long tickS) {

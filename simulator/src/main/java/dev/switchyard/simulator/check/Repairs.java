@@ -39,7 +39,8 @@ record Repairs(Settings settings, AcceptedEvents events, Decisions decisions) {
         LedgerOrder order = recompute.order;
         Map<String, String> own = decisions.builds.since(order.version(), order.build());
         Map<String, String> replaced = order.repairsOnly()
-                ? modelOf(recompute, window)
+                ? decisions.builds.since(
+                        Objects.requireNonNull(order.like()), order.credited().build())
                 : decisions.builds.reaches(recompute, window, decisions.epochOf(window), own) ? own : null;
         Map<Series, Sum> rows = recompute.cutShort ? null : rows(window, asOfS, order, replaced, own);
         List<String> kept = keptBy(recompute, window);
@@ -71,16 +72,6 @@ record Repairs(Settings settings, AcceptedEvents events, Decisions decisions) {
             previous = each;
         }
         return found;
-    }
-
-    /** Without the log, a repair can only copy what the base's builds computed at the time. */
-    private @Nullable Map<String, String> modelOf(Recompute repair, Window window) {
-        String base = Objects.requireNonNull(repair.order.like());
-        long keptAfterS =
-                repair.heldAtS - decisions.state().config().retention().logS();
-        return decisions.state().timeline().tickBeforeS(window.startS()) >= keptAfterS
-                ? decisions.builds.since(base, repair.order.credited().build())
-                : decisions.builds.lifelong(base);
     }
 
     private @Nullable Map<Series, Sum> rows(

@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +41,15 @@ public final class Cluster {
     public final List<List<PartitionReplica>> partitions = new ArrayList<>();
     public final List<ModelLog<?>> logs = new ArrayList<>();
 
+    /** As of the ledger's last committed entry, so that logs are trimmed as early as any real node could. */
+    final LongSupplier sealedThroughS;
+
     private final BiConsumer<GroupId, Bytes> observer;
     private final ControlState decided;
 
     /** The observer sees each entry of each group as it is committed. */
-    public Cluster(World world, Charter charter, BiConsumer<GroupId, Bytes> observer) {
+    public Cluster(World world, Charter charter, BiConsumer<GroupId, Bytes> observer, LongSupplier sealedThroughS) {
+        this.sealedThroughS = sealedThroughS;
         this.world = world;
         this.charter = charter;
         this.observer = observer;

@@ -2,6 +2,8 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.GuardedLog;
+import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -48,6 +50,8 @@ public final class Node {
     private final Map<GroupId, LedgerLine> lines = new TreeMap<>();
     private final List<Runnable> timelineReaders = new ArrayList<>();
     private Timeline timeline = Timeline.EMPTY;
+    private @Nullable GuardedLog guarded;
+    private boolean held;
     private Config config;
     private TimeWitness witness = new TimeWitness(null);
     private Map<String, Build> builds = Map.of();
@@ -95,6 +99,14 @@ public final class Node {
         return config.retention();
     }
 
+    long logKeptAfterS(long ledgerTimeS) {
+        long expiredS =
+                Math.min(ledgerTimeS, timeline.timeS()) - config.retention().logS();
+        return held || guarded == null
+                ? 0
+                : Math.min(expiredS, guarded.afterS(cluster.sealedThroughS.getAsLong(), timeline));
+    }
+
     /** Null if the version has no worker here just now. */
     @Nullable
     Build build(String version) {
@@ -124,6 +136,11 @@ public final class Node {
         }
         if (advance != null) {
             timeline = timeline.with(advance);
+            if (!advance.epochs().isEmpty()) {
+                Recomputes known = new Recomputes(timeline, cluster.charter.settings());
+                guarded = new GuardedLog(known, any -> true);
+                held = known.holdsAny();
+            }
             timelineReaders.forEach(Runnable::run);
         }
     }

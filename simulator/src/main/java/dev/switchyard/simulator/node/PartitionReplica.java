@@ -208,8 +208,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private void answered(LaneHost asker, Cursors cursors, List<Commit> offered) {
         if (leader != null && asker.equals(lanes)) {
             asker.feeders.answered(cursors, offered);
-            leader.allowTrimBefore(Math.min(
-                    cursors.settledS(), cursors.timeS() - node.retention().logS()));
+            leader.allowTrimBefore(Math.min(cursors.settledS(), node.logKeptAfterS(cursors.timeS())));
         }
     }
 

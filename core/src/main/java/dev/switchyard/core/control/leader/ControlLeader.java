@@ -205,7 +205,7 @@ public final class ControlLeader {
     public static boolean dependsOnLedger(Command command) {
         return command instanceof Command.Retire
                 || command instanceof Command.Waive
-                || (command instanceof Command.Patch patch && patch.recompute())
+                || command instanceof Command.Patch
                 || (command instanceof Command.Rollback rollback && rollback.recompute());
     }
 
@@ -406,18 +406,21 @@ public final class ControlLeader {
             objection = clock.objection(confirmed.time(), nowMs);
         }
         LedgerSummary seen = dependsOnLedger(request.command()) ? recentLedger() : null;
-        String recomputed = recomputedBy(request.command());
+        String rebuilt = rebuiltBy(request.command());
         Map<String, Long> sealedS = seen == null ? null : seen.sealing().sealedS();
-        if (seen != null && recomputed != null) {
-            sealedS = seen.sealing().sealedOf(recomputed);
+        if (seen != null && rebuilt != null) {
+            sealedS = seen.sealing().sealedOf(rebuilt);
         }
-        String held = request.command() instanceof Command.Waive waive ? waive.version() : recomputed;
+        String held = request.command() instanceof Command.Waive waive ? waive.version() : rebuilt;
         boolean recomputing = seen != null && held != null && isRecomputing(held);
-        return new Change.Order(request, state.config.revision(), buckets, objection, sealedS, true, recomputing, true);
+        List<String> allHeld = new Recomputes(state.timeline, state.settings)
+                .lastOrders().keySet().stream().filter(this::isRecomputing).toList();
+        return new Change.Order(
+                request, state.config.revision(), buckets, objection, sealedS, true, recomputing, true, allHeld);
     }
 
-    private @Nullable String recomputedBy(Command command) {
-        if (command instanceof Command.Patch patch && patch.recompute()) {
+    private @Nullable String rebuiltBy(Command command) {
+        if (command instanceof Command.Patch patch) {
             return patch.version();
         }
         Ramp ramp = state.config.ramp();

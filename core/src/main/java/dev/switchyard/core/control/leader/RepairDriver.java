@@ -2,9 +2,11 @@ package dev.switchyard.core.control.leader;
 
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.GuardedLog;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
@@ -48,7 +50,7 @@ final class RepairDriver {
         }
         Stream<Change> replacements = known.lastOrders().values().stream()
                 .filter(epoch -> isReady(epoch, known, ledger, nowMs))
-                .map(epoch -> replace(Objects.requireNonNull(epoch.order()).version(), ledger));
+                .map(epoch -> replace(Objects.requireNonNull(epoch.order()), known, ledger));
         Stream<Change> repairs =
                 ledger.sealing().breaches().stream().flatMap(breach -> repair(breach, known, ledger).stream());
         return Stream.concat(replacements, repairs).findFirst().or(() -> renewal(known, ledger));
@@ -68,11 +70,15 @@ final class RepairDriver {
                         ledger.sealing().sealedOf(terms.candidate())));
     }
 
-    private Change replace(String version, LedgerSummary ledger) {
-        return new Change.Replace(
-                state.config.revision(),
-                version,
-                Objects.requireNonNull(ledger.sealing().holds().get(version)));
+    /** No node has seen more windows sealed than the hold lets seal, so none has trimmed what the rest need. */
+    private Change replace(LedgerOrder hold, Recomputes known, LedgerSummary ledger) {
+        Map<String, Long> sealedS =
+                Objects.requireNonNull(ledger.sealing().holds().get(hold.version()));
+        // Up to release 0.3, a guard kept no log.
+        long guardedS =
+                new GuardedLog(known, GuardTerms::ofBase).afterS(Sealing.throughS(sealedS, Map.of()), state.timeline);
+        long logAfterS = Math.min(guardedS, Objects.requireNonNullElse(hold.replayAfterS(), hold.atS()));
+        return new Change.Replace(state.config.revision(), hold.version(), sealedS, logAfterS);
     }
 
     private Optional<Change> repair(Breach breach, Recomputes known, LedgerSummary ledger) {

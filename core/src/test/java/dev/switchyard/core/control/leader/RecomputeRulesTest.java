@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Patches, recomputes and waivers that meet each other. */
@@ -68,14 +69,16 @@ class RecomputeRulesTest {
     @Test
     void aRepairThatTheLogCutShortDoesNotPassForARecompute() {
         rig.done(new Command.SetRetention(5L, Map.of()));
+        rig.done(Command.RampSet.of("v2", 10, Command.By.BUCKETS));
+        rig.runUntil(() -> rig.state.timeS() == Rig.START_S + 70);
         rig.done(PLAN);
-        rig.runUntil(() -> rig.ramp().phase() == Phase.COMPLETE);
-        rig.run(25);
+        rig.runUntil(() -> rig.ramp().percent() == 50);
         GuardTerms guard = known().guards().get(0);
         Map<String, Long> sealedS = Map.of("v1", rig.state.timeS(), "v2", rig.state.timeS());
         rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS));
         rig.run(2);
 
+        assertThat(known().lastOrder("v2").reach().sparesBackfills()).isTrue();
         assertThat(rig.refused(new Command.Rollback(true))).contains("the log is kept only from");
     }
 
@@ -109,7 +112,6 @@ class RecomputeRulesTest {
                 0);
 
         List<Outcome> replies = rig.send(patch("10", recompute));
-        rig.run(recompute ? 0 : 1);
         long epoch = known().lastOrders().get("v2").number();
         assertThat(known().hold("v2")).isNotNull();
         rig.run(10);
@@ -161,27 +163,80 @@ class RecomputeRulesTest {
                 .isEqualTo(copied);
     }
 
-    @Test
-    void aBaseWithCopiedRowsIsNotRecomputedWhileTheCandidateTakesAnotherBasesRows() {
+    /** Leaves a second guard, of v3, with nothing repaired yet. */
+    private void copyRowsOfTheFirstOfTwoBases() {
         rig.deployed("v3");
         rampAndRollBack();
         rig.done(Command.RampSet.of("v3", 100, Command.By.BUCKETS));
         rampAndRollBack();
         rig.done(new Command.Patch("v2", null, Map.of("scale", "10"), null));
         repair(known().guards().get(0));
-        rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS() - 20);
-        beginRepair(known().guards().get(1));
-
-        assertThat(rig.refused(patch("10", true))).contains("v2's windows are taking v3's rows");
-        rig.frozenAtS.clear();
-        rig.runUntil(() -> known().hold("v2") == null);
-        rig.run(2);
-        rig.done(patch("10", true));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aBaseWithCopiedRowsIsNotRecomputedWhileTheCandidatesOwnRecomputeMayYetBeGivenUp(boolean likeBase) {
+    void aBaseWithCopiedRowsIsNotPatchedWhileTheCandidateTakesAnotherBasesRows(boolean recompute) {
+        copyRowsOfTheFirstOfTwoBases();
+        rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS() - 20);
+        beginRepair(known().guards().get(1));
+
+        assertThat(rig.refused(patch("10", recompute))).contains("v2's windows are taking v3's rows");
+        rig.frozenAtS.clear();
+        rig.runUntil(() -> known().hold("v2") == null);
+        rig.run(2);
+        rig.done(patch("10", recompute));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRepairEndsWhenTheLedgerSaysSoThoughAStuckBaseLetsNothingSeal(boolean recompute) {
+        copyRowsOfTheFirstOfTwoBases();
+        rig.replacementsEnd = false;
+        repair(known().guards().get(1));
+        rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS() - 20);
+        rig.run(2);
+        assertThat(rig.refused(patch("10", recompute))).contains("v2's windows are taking v3's rows");
+
+        rig.replacementsEnd = true;
+        rig.run(1);
+
+        rig.done(patch("10", recompute));
+    }
+
+    @Test
+    void aSilentLedgerKeepsAPlainPatchOnlyFromABaseWithCopiedRows() {
+        copyRowsOfTheFirstOfTwoBases();
+        rig.ledgerUp = false;
+        rig.run(5);
+
+        assertThat(rig.refused(patch("10", false))).contains("the ledger does not answer");
+        rig.done(new Command.Patch("v3", null, Map.of("scale", "10"), null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRepairBeginsAgainFromItsGuardsLogOnceAndNotForAnOlderEntry(boolean older) {
+        rig.done(new Command.SetRetention(0L, Map.of()));
+        rampAndRollBack();
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "10"), null));
+        rig.done(patch("2", false));
+        GuardTerms guard = known().guards().get(0);
+        beginRepair(guard);
+
+        if (older) {
+            rig.state.apply(new Change.Replace(rig.state.config().revision(), "v2", Map.of(), null));
+        }
+        rig.runUntil(() -> known().hold("v2") == null);
+
+        assertThat(known().lastOrder("v2").replayAfterS() == null).isEqualTo(older);
+        repair(guard);
+        assertThat(known().lastOrder("v2").replayAfterS()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+    void aBaseWithCopiedRowsIsNotPatchedWhileTheCandidatesOwnRecomputeMayYetBeGivenUp(
+            boolean likeBase, boolean recompute) {
         rampAndRollBack();
         rig.done(new Command.Patch("v2", null, Map.of("scale", "10"), null));
         repair(known().guards().get(0));
@@ -192,10 +247,10 @@ class RecomputeRulesTest {
                 "v2", null, likeBase ? Map.of() : Map.of("scale", "3"), likeBase ? "v1" : null, true));
         rig.run(1);
 
-        assertThat(rig.refused(patch("10", true))).contains("v2's new build is loading");
+        assertThat(rig.refused(patch("10", recompute))).contains("v2's new build is loading");
         failTrialsOn(".*");
         rig.runUntil(() -> known().hold("v2") == null);
-        rig.send(patch("10", true));
+        rig.send(patch("10", recompute));
         assertThat(known().hold("v2")).as("in the patch's own entry").isNotNull();
     }
 
