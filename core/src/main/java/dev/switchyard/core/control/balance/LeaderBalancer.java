@@ -219,8 +219,19 @@ public final class LeaderBalancer {
             boolean fits = (giver.slow() ? workload.cpuWith(node, 0) < MOST_CPU : after <= mostCpu)
                     || readTheSameCores(node, from)
                     || sharesAShortage(node, from);
-            return isReady(node) && (isSpared(node) ? giver.slow() && after <= BUSY_CPU : fits);
+            return isReady(node) && (isSpared(node) ? cutsRestShort(node, from, after) : fits);
         });
+    }
+
+    /** After a fault that slowed every node, all of them rest, for minutes. The one with the most logs cannot wait for that. */
+    private boolean cutsRestShort(String node, String from, double cpuAfter) {
+        if (strain(from).slow() && cpuAfter <= BUSY_CPU) {
+            return true;
+        }
+        return isBehind(from)
+                && sharesAShortage(node, from)
+                && (cpuAfter <= MOST_CPU || leadsFarMore(from, node))
+                && !history.couldNotKeepALog(node, nowMs);
     }
 
     /**
@@ -228,13 +239,19 @@ public final class LeaderBalancer {
      * Only a taker that has started far more recently than the giver would do worse.
      */
     private boolean sharesAShortage(String node, String from) {
-        boolean behind = strain(from).slow() || history.hasStarvedWorkers(from, nowMs);
-        boolean farMore = leaders.count(from) > leaders.count(node) + 2;
         long upMs = census.upForMs(node, nowMs);
         return busyShare(from) >= MOST_CPU
-                && (behind || (farMore && busyShare(node) <= busyShare(from)))
+                && (isBehind(from) || (leadsFarMore(from, node) && busyShare(node) <= busyShare(from)))
                 && !strain(node).slow()
                 && (upMs >= COLD_MS || upMs + LASTING_MS >= census.upForMs(from, nowMs));
+    }
+
+    private boolean isBehind(String node) {
+        return strain(node).slow() || history.hasStarvedWorkers(node, nowMs);
+    }
+
+    private boolean leadsFarMore(String node, String other) {
+        return leaders.count(node) > leaders.count(other) + 2;
     }
 
     /** For moves that make the counts less even, whose effect is harder to foretell. */

@@ -19,6 +19,8 @@ import java.util.function.Predicate;
 final class Leaders {
     /** A search runs on the thread that ticks. */
     private static final int NODES_IN_A_SEARCH = 48;
+    /** With so many logs for each node, one more hardly shows, so a whole one makes way for control or the ledger. */
+    private static final int SMALL_LOGS = 10;
 
     record Handover(GroupId group, String from, String to) {}
 
@@ -68,7 +70,7 @@ final class Leaders {
         return List.copyOf(movable.getOrDefault(node, List.of()));
     }
 
-    /** The logs that a node leads. Control and the ledger count as some in a large cluster. */
+    /** The logs that a node leads. Control and the ledger count as some where nodes or logs are many. */
     int count(String node) {
         return (int) (counts.getOrDefault(node, 0.0) + 1e-6);
     }
@@ -137,6 +139,9 @@ final class Leaders {
     }
 
     private double weight(GroupId group) {
-        return group.isPartition() ? 1 : workload.leading(group);
+        if (group.isPartition()) {
+            return 1;
+        }
+        return Math.max(workload.leading(group), workload.logsPerNode() >= SMALL_LOGS ? 1 : 0);
     }
 }

@@ -13,6 +13,8 @@ public final class LoadHistory {
     private static final long SETTLE_MS = 10_000;
     /** A large log is slow under any new leader, and so would be under the next one that it was passed on to. */
     private static final long WARM_MS = 30_000;
+    /** A node that loses a log so soon after it was handed one was not up to it. */
+    private static final long TRIAL_MS = 2 * WARM_MS;
     /** A node that leads this many has small ones. */
     private static final int MANY_LOGS = 4;
     /** Long enough for heartbeats to show who leads. */
@@ -41,6 +43,7 @@ public final class LoadHistory {
 
     private static final class Past {
         final Rest rest = new Rest();
+        final Rest afterLosingALog = new Rest();
         long gaveMs = NEVER;
         long tookMs = NEVER;
         long gainedLogMs = NEVER;
@@ -72,6 +75,9 @@ public final class LoadHistory {
             int logs = census.logsLedBy(node, nowMs);
             if (logs > past.logs && past.logs < MANY_LOGS) {
                 past.gainedLogMs = nowMs;
+            }
+            if (logs < past.logs && nowMs - past.tookMs < TRIAL_MS) {
+                past.afterLosingALog.begin(nowMs);
             }
             past.logs = logs;
             if (census.strain(node, nowMs).urgentCpu() < OVERWORKED_CPU || copying.contains(node)) {
@@ -140,6 +146,11 @@ public final class LoadHistory {
 
     boolean rests(String node, long nowMs) {
         return of(node, nowMs).rest.lasts(nowMs);
+    }
+
+    /** Whether it has lately been handed a log and lost one again, as a leader with a bad disk or link does. */
+    boolean couldNotKeepALog(String node, long nowMs) {
+        return of(node, nowMs).afterLosingALog.lasts(nowMs);
     }
 
     /** Whether its readings show the effect of its last handover. */

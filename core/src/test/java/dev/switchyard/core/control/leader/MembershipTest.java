@@ -234,10 +234,7 @@ class MembershipTest {
             rig.run(57);
             assertThat(rig.leaders).isEqualTo(elected);
             rig.run(30);
-            assertThat(List.of("n1", "n2"))
-                    .allSatisfy(node -> assertThat(rig.ledBy(node))
-                            .filteredOn(GroupId::isPartition)
-                            .hasSize(24));
+            assertThat(spread(rig, Status.Node::leaders)).isLessThanOrEqualTo(1);
         }
     }
 

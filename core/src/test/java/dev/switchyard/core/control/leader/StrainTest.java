@@ -142,7 +142,7 @@ class StrainTest {
         rig.strains.put("n0", SLOW);
         rig.run(28);
         assertThat(rig.ledBy("n0")).isNotEmpty();
-        rig.run(12);
+        rig.run(4);
         assertThat(rig.ledBy("n0")).isEmpty();
     }
 
@@ -156,7 +156,7 @@ class StrainTest {
         rig.strains.put("n1", SLOW);
         rig.run(28);
         assertThat(rig.leaders).isEqualTo(elected);
-        rig.run(12);
+        rig.run(4);
         assertThat(rig.leaders).isNotEqualTo(elected);
     }
 
