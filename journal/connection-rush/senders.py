@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""senders.py CLUSTER_DIR CONNECTIONS SECONDS: each posts 1,000 events again and again, obeys Retry-After, and connects anew after 6 s.
+"""senders.py CLUSTER_DIR CONNECTIONS SECONDS [OPEN_OVER_S]: each posts 1,000 events again and again, obeys Retry-After, and connects anew after 6 s.
 
 They do far less for a request than `load` does, and check no totals, so that only the nodes can be what is slow.
 """
@@ -8,6 +8,7 @@ import asyncio.sslproto, collections, json, multiprocessing, os, re, ssl, sys, t
 cluster = json.load(open(sys.argv[1] + '/cluster.json'))
 ports = [int(node['url'].rsplit(':', 1)[1]) for node in cluster['processes']]
 connections, seconds, PROCESSES = int(sys.argv[2]), int(sys.argv[3]), 8
+open_over_s = int(sys.argv[4]) if sys.argv[4:] else 0
 BODY = json.dumps([dict(specversion='1.0', id='BATCH-%d' % n, source='rush', type='calls', subject='tenant-%d' % (n * 7), time='WHEN',
                         data=dict(value=1, region='eu-west-1', path='/' + 'x' * 60)) for n in range(1000)]).encode()
 tls = ssl.create_default_context(cafile=cluster['ca'])
@@ -29,6 +30,7 @@ async def post(link, port, batch):
 
 async def send(node, counts):
     link, batch = [], None
+    await asyncio.sleep(open_over_s * node * PROCESSES / connections)
     while True:
         batch = batch or (os.urandom(8).hex(), time.strftime('%FT%TZ', time.gmtime()))
         try:

@@ -143,6 +143,23 @@ class StallTest {
         }
     }
 
+    /** Expected to fail: see the README's known issues. The test above is its control. */
+    @Test
+    void groupThatHasJustBeenFoundedSitsOutStalls() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+            long term = hosts.status("a").term();
+            for (int stall = 0; stall < 5 && hosts.status("a").term() == term; stall++) {
+                hosts.stallAll(2_500);
+                hosts.append(1, 100);
+                hosts.assertAllHeldBy(ABC);
+            }
+            long termAfter = hosts.status("a").term();
+            assertThatThrownBy(() -> assertThat(termAfter).isEqualTo(term)).isInstanceOf(AssertionError.class);
+        }
+    }
+
     @Test
     void leaderThatWasElectedOnSlowLinksStays() throws IOException {
         try (Hosts hosts = new Hosts(root)) {
