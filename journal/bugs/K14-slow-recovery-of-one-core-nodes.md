@@ -16,4 +16,8 @@ The minutes of the slower machines did not recur here, so the fix is not shown t
 
 **Not tried.** Fairer first elections, and a shorter wait than 30 s before a new leader may give a log away. That wait ended a worse fault, in which a log was passed from one cold node to the next.
 
-**Tests.** Those of K13. What is left is only a time on a busy machine, so it has the plan and no test.
+**The workaround.** Three nodes at 500,000 events/s were all killed, as by a power loss, for 15 s. With two cores each, acks were prompt 15 s after their start, in one run. With one core each, the median ack was
+still 20 and 29 s late about 30 s after it, in two runs on a busier machine. In the second, one node won all three logs and kept them for 19 s.
+
+**Tests.** Those of K13. `CrowdedNodeTest.itSharesWithIdleNodesWithin20SecondsWhileItsSendersWait` is expected to fail: it shows the wait of 30 s on a fake clock. Its control is the same node with no sender waiting.
+The lack of CPU itself has only the plan.

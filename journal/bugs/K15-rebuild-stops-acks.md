@@ -11,4 +11,13 @@ On the separate machines, the gap of 34 s came in a cluster whose windows were a
 
 The same record has new leaders of logs with 15 minutes of identities that were slow for 8 to 17 s, at 2M events/s. That size was not run again. At 400,000/s the worst gap after a failover was 8.6 s, and was not traced.
 
-**Test.** None, since it is only a time on a busy machine. The plan repeats it.
+**A second try did not reproduce it either.** [`rebuild.py`](../headroom/rebuild.py) ran three one-core nodes with TLS at 133,000 events/s, which is the record's rate for each node and each log. After 940 s, as in the record,
+each in turn was killed and lost its disk. It differs in having three nodes for nine, faster cores, no tunnels, no `chaos` and no earlier faults. `load` found the totals exact.
+
+| Its data, GB | Current after, s | Longest gap in acks from the kill on, s |
+| --- | --- | --- |
+| 2.7 | 27 | 0.4 |
+| 2.9 | 34 | 0.6 |
+| 3.0 | 31 | 0.7 |
+
+**Test.** None, since eight rebuilds have shown no stall that a test could expect. The README gives a rebuild's time among its limits.

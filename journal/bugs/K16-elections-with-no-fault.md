@@ -28,5 +28,8 @@ Patience from the founding on was not tried, since it would slow every failover 
 
 **Test.** `ColdStartTest`. With real replicas, three stalls of 2.5 s each caused an election and the fourth none. That was run by hand: it takes 20 s, and needs three elections within a time.
 
-**A lead for a test of what is left.** Three nodes with 200 logs and 2,000 events/s were confined to one busy core. In 45 s they logged `has no leader` 1,290 times, and on four cores never. That is one run each.
-It was not tried on an idle core, and that count does not tell an election from a handover. With 60 logs the nodes logged only 82 lines of any kind.
+**The test of what is left** is `StallTest.groupThatHasJustBeenFoundedSitsOutStalls`, which is expected to fail. It holds up every call of three real replicas for 2.5 s, as starved network threads do, and the term rises.
+Its control is a group that has just restarted, which sits the same stall out.
+
+**A cluster is no reliable test.** Three nodes with 200 logs and 2,000 events/s, confined to one busy core, logged `has no leader` 1,290 times in 45 s, and on four cores never. But confined to one core 30 s after their
+founding, at about 1,100 events/s, they began no new term in 40 s. That is one run each.

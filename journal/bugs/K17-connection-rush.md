@@ -24,8 +24,17 @@ the generator's. The first seconds are the nodes': 3,000 handshakes take a cold 
 It left a quarter as many refusals and a higher rate later on, but the collapse was as long. Unread bodies would also fill the kernel's memory for sockets, which peers need. So it was not kept.
 Fewer handshakes at a time would help ingest, but a node cannot tell an operator's from a sender's, and [they must get through](../connection-rush.md#three-times-as-many).
 
-**Test.** None, since it is only a time on a busy machine. `rush` repeats it.
+**It is not the generator, and opening connections gradually does not help.** [24 steady senders](../connection-rush/steady.py) in a process of their own offered 48,000 events/s beside the crowd, whose processes were at most 69% busy.
+The machine was busy.
 
-**A failed try at a test.** A script compared the rate of 48 steady senders before and during a rush, one or two runs each, on a busy machine. Where they shared their processes with the 9,000, acks fell from 450,000/s to
-nearly none, but those processes were saturated. With the 48 in a process of their own, warm nodes never acknowledged under 200,000/s in all. Cold ones took 50,000 and 60,000/s in the first four seconds, against 130,000 to 220,000
-with no rush, which is too near for a verdict. `rush` has no sender apart from the crowd, so part of its collapse may be its own.
+| The crowd | Its events/s over 45 s | In its worst 3 s after the first | The steady senders' events/s, from 6 s into the rush |
+| --- | --- | --- | --- |
+| 9,000 at once, two runs | 189,000, 370,000 | 17,000, 2,000 | 0 to 16,000 |
+| 9,000 over 30 s | 218,000 | 2,000 | 0 to 16,000 |
+| 240 at once | 771,000 | 242,000 | 21,000 to 56,000 |
+
+So handshakes are not the whole cause. A thread admits requests for 300 ms of a turn, and must still read and decrypt the body of each that it refuses. The more senders there are, the less of a turn is useful.
+The workaround is fewer connections.
+
+**Test.** `BacklogTest.aThreadWith3000SendersSpendsMostOfItsTimeOnRequestsThatItTakes` is expected to fail, and its control has 80 senders. It runs the real rule on a fake clock, with assumed costs for a body. So it would
+not notice a fix that leaves refused bodies unread. `rush` would.
