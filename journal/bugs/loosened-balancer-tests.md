@@ -22,7 +22,7 @@ A second reading, also by a model, found these still looser. Only `MembershipTes
 
 - A slow new leader had to keep its log for 18 s and lose it by 30. But a large log was then [measured](../leaders-follow-load.md) to be slow for up to 20 s under any new leader, and was passed on three times, so the wait became 30 s.
   Now the log must stay for 28 s and be gone by 32, which leaves 4 s of slack where the first test left 12.
-- A node at 90% that led nothing had to get no leader from a slow one for three minutes. That case was itself the reversal of `aClusterThatStaysBusyIsEvenedOutInTheEnd`, which gives such a node its share by then.
+- A node at 90% that led nothing had to get no leader from a slow one for three minutes. That case came with the reversal of `aClusterThatStaysBusyIsEvenedOutInTheEnd`, which gives such a node its share by then.
   The older one is back unchanged, and the newer one holds for two minutes.
 
 **`SlowPartitionTest` cannot go back to 3 s alone.** It proves from `logged_at` that a partition took events before it had the epoch. With 3 s, that holds only if a command and a batch take under 2 s together. On two quiet cores
