@@ -2,6 +2,7 @@ package dev.switchyard.server.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.switchyard.server.runtime.ChildProcesses;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 
@@ -15,9 +16,9 @@ final class KernelClock {
     static boolean isSynchronized() {
         try {
             // Java cannot call adjtimex, and this reports what that call returns, whichever NTP client runs.
-            Process asked = new ProcessBuilder("timedatectl", "show", "--property=NTPSynchronized", "--value")
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start();
+            Process asked = ChildProcesses.start(
+                    new ProcessBuilder("timedatectl", "show", "--property=NTPSynchronized", "--value")
+                            .redirectError(ProcessBuilder.Redirect.DISCARD));
             try {
                 return asked.waitFor(PATIENCE_S, TimeUnit.SECONDS)
                         && new String(asked.getInputStream().readAllBytes(), UTF_8)

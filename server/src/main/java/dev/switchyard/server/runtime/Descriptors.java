@@ -36,6 +36,19 @@ public final class Descriptors {
         return new ConnectionLimit(connections);
     }
 
+    /** At least this many more can be opened. They are counted, since to try would take the last ones from storage. */
+    static long free() {
+        if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system)) {
+            return Long.MAX_VALUE;
+        }
+        try {
+            long open = system.getOpenFileDescriptorCount();
+            return system.getMaxFileDescriptorCount() - open;
+        } catch (InternalError noneToCountWith) {
+            return 0;
+        }
+    }
+
     static int connections(long limit, int replicas) {
         long kept = Math.max(limit / 4, FOR_A_NODE + (long) FOR_A_REPLICA * replicas);
         return (int) Math.min(Integer.MAX_VALUE, Math.max(LEAST_CONNECTIONS, limit - kept));

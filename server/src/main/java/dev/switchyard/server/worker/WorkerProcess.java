@@ -15,6 +15,7 @@ import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.server.runtime.ChildProcesses;
 import dev.switchyard.worker.Pipe;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
@@ -81,7 +82,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
         this.onLateUse = onLateUse;
         this.settings = settings;
         this.build = build;
-        process = WorkerLaunch.of(name, build).start();
+        process = ChildProcesses.start(WorkerLaunch.of(name, build));
         pipe = new Pipe(process.getInputStream(), process.getOutputStream());
         WorkerMessages.Setup setup = new WorkerMessages.Setup(settings, build, jar == null ? null : jar.toString());
         send(Kind.SETUP, 0, setup.encode());
