@@ -28,6 +28,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Tests tagged "long" would take `mvn verify` past 15 minutes on 2 cores, or need more cores. `-Plong` runs them. -->
+    <tested.tags>!long</tested.tags>
   </properties>
   <dependencyManagement>
     <dependencies>
@@ -151,6 +153,7 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <groups>${tested.tags}</groups>
           <properties>
             <configurationParameters>junit.jupiter.execution.timeout.default = 5 m</configurationParameters>
           </properties>
@@ -173,10 +176,10 @@
   </build>
   <profiles>
     <profile>
-      <!-- Runs the long system tests instead of all the others. -->
+      <!-- Runs the long tests instead of all the others. -->
       <id>long</id>
       <properties>
-        <skipTests>true</skipTests>
+        <tested.tags>long</tested.tags>
       </properties>
     </profile>
     <profile>

@@ -51,10 +51,6 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <properties>
-    <!-- Tests tagged "long" would take `mvn verify` past 15 minutes on 2 cores, or need more cores. `-Plong` runs them. -->
-    <tested.tags>!long</tested.tags>
-  </properties>
   <build>
     <plugins>
       <plugin>
@@ -62,18 +58,8 @@
         <configuration>
           <!-- One class at a time for each 8 cores. -->
           <forkCount>0.125C</forkCount>
-          <groups>${tested.tags}</groups>
         </configuration>
       </plugin>
     </plugins>
   </build>
-  <profiles>
-    <profile>
-      <id>long</id>
-      <properties>
-        <skipTests>false</skipTests>
-        <tested.tags>long</tested.tags>
-      </properties>
-    </profile>
-  </profiles>
 </project>

@@ -9,13 +9,21 @@ import dev.switchyard.simulator.world.World;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SimulatorTest {
+    private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+
     @Test
-    void everyPromiseHoldsInAThousandSeeds() {
-        int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
-        assertThat(Simulator.run(1, 1000, threads)).isEmpty();
+    void everyPromiseHoldsInTwoHundredSeeds() {
+        assertThat(Simulator.run(1, 200, THREADS)).isEmpty();
+    }
+
+    @Test
+    @Tag("long")
+    void everyPromiseHoldsInTheRestOfAThousandSeeds() {
+        assertThat(Simulator.run(201, 800, THREADS)).isEmpty();
     }
 
     /** In this seed the candidate is recomputed while a window that its guard has cleared still waits for the base. */
