@@ -249,7 +249,12 @@ class RestateTest {
                 .isEqualTo(" / calls 1 1");
         assertThat(CLUSTER.run("backup", folder.resolve("backup")).exits(0).stdout())
                 .contains("Restating has not finished");
-        restate(span, "picky", "--abandon").exits(0);
+        assertThat(CLUSTER.run("restate", "--from", start(span), "--to", end(span))
+                        .exits(2)
+                        .stderr())
+                .contains("--with");
+        CLUSTER.run("restate", "--abandon", "--from", start(span), "--to", end(span))
+                .exits(0);
         assertThat(CLUSTER.run(export).exits(0).stdout())
                 .contains("\"early\",\"calls\",2,2,", "\"poison\",\"calls\",1,1,");
 

@@ -31,7 +31,10 @@ public final class RestateCommand extends ClusterCommand {
             description = "The windows between the two are restated. Give bounds of the largest windows.")
     private String to = "";
 
-    @Option(names = "--with", required = true, paramLabel = "VERSION", description = "The version that computes them.")
+    @Option(
+            names = "--with",
+            paramLabel = "VERSION",
+            description = "The version that computes them. Not needed with --abandon.")
     private String version = "";
 
     @Option(names = "--dry-run", description = "Only show the differences.")
@@ -44,6 +47,9 @@ public final class RestateCommand extends ClusterCommand {
     public Integer call() {
         if (abandon && dryRun) {
             throw Failure.wrongCall("give --abandon or --dry-run, not both");
+        }
+        if (!abandon && version.isEmpty()) {
+            throw Failure.wrongCall("give --with, the version that computes the windows");
         }
         Operator operator = connect();
         String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip()) + "&log_time="

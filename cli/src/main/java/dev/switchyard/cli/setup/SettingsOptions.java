@@ -62,7 +62,8 @@ public final class SettingsOptions {
             names = "--retain-log",
             converter = Lifespan.class,
             paramLabel = "TIME",
-            description = "How long events are kept for audits. Default: twice the largest window, plus lateness.")
+            description =
+                    "How long events are kept for audits. Default: twice the largest window plus lateness, at least 10m.")
     private @Nullable Duration retainLog;
 
     @Option(
