@@ -19,6 +19,7 @@ where a log is trimmed, and joins no files across one. A snapshot also leaves ou
 reach twice its retention once. A file that does reach past a snapshot is copied when that is installed. If that very file is damaged in all three snapshots, its copy enters no new one, so the log is not trimmed until the file expires.
 
 **Limit.** A snapshot that an older release took can still hold later identities, until the next one replaces it. So can one that a disk short of room takes inside such a joined file.
+`LongMemoryTest.aFileThatAnOlderReleaseJoinedStillCallsLostEventsDuplicates` is expected to fail. No fix is possible there, since the file does not say which entry brought an identity.
 
 **Tests.** In `LongMemoryTest`, `whatALogHasLostIsDroppedSoThatOtherEventsCanHaveItsIndexes`, `aSnapshotsFileThatReachesPastALostLogHidesNoNewIdentitiesFromLaterStartsOrOtherReplicas` and
 `aLogThatIsLostBackToItsSnapshotCallsNoLostEventADuplicate`. `LastCopyTest` for what the machine is told.

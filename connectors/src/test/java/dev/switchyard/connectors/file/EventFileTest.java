@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.protocol.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -121,8 +123,8 @@ class EventFileTest {
     void anEventThatIsWrappedOverLinesIsJudgedLikeOneOnALine() throws IOException {
         String wrapped = "{\"id\":\"1\",\n \"data\":{\"value\":5}}";
 
-        assertThat(fromQuietPipe(wrapped + "\n")).as("on a quiet pipe").hasSize(1);
-        assertThat(fromQuietPipe("{\n " + wrapped.substring(1) + "\n")).hasSize(1);
+        assertThat(promptly(wrapped + "\n")).as("on a quiet pipe").hasSize(1);
+        assertThat(promptly("{\n " + wrapped.substring(1) + "\n")).hasSize(1);
         assertThat(split(wrapped.replace(",", "},"))).startsWith("1 the event has a } too many");
         for (String between : List.of("\n", ",\n")) {
             assertThat(split(wrapped + between + wrapped.substring(1))).startsWith("1 " + wrapped);
@@ -134,8 +136,8 @@ class EventFileTest {
         String first = "[{\"id\":\"1\",\"data\":{}},\n";
         Path file = Files.writeString(dir.resolve("events"), first + " \"region\":\"eu\"}]");
 
-        assertThat(fromQuietPipe(first)).hasSize(1);
-        assertThat(fromQuietPipe(first.substring(1))).hasSize(1);
+        assertThat(promptly(first)).hasSize(1);
+        assertThat(promptly(first.substring(1))).hasSize(1);
         try (EventFile events = new EventFile(trickle(Files.readAllBytes(file)), file)) {
             assertThat(read(events)).startsWith("1 the event has a } too many");
         }
@@ -236,6 +238,14 @@ class EventFileTest {
             assertThat(pieces.get(0)).isEqualTo("1 {}");
             assertThat(pieces).last().asString().contains("cannot be read");
         }
+    }
+
+    private static List<EventSplitter.Piece> promptly(String text) throws IOException {
+        EventSplitter splitter = new EventSplitter();
+        if (splitter.feed(Bytes.utf8(text)).isEmpty()) {
+            assertThat(splitter.patience()).isLessThanOrEqualTo(Duration.ofMillis(200));
+        }
+        return fromQuietPipe(text);
     }
 
     /** What comes out before the writer goes on. Checks too that what it writes next is read. */

@@ -235,6 +235,24 @@ class LongMemoryTest {
         }
     }
 
+    /** A known issue. The build fails once it is mended: then assert the right count, and take it out of the README. */
+    @Test
+    void aFileThatAnOlderReleaseJoinedStillCallsLostEventsDuplicates() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        long lastIndex;
+        Model.Entry lost;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            lastIndex = fill(store, 10, 10).index();
+            lost = fill(store, 1, 10);
+            fill(store, 200, 10);
+            writeSnapshot(store, lastIndex, snapshot);
+        }
+        try (DiskIdentityStore store = openCut(snapshot, lastIndex)) {
+            int found = Model.count(store, lost.ids(), lost.timeS());
+            assertThatThrownBy(() -> assertThat(found).isZero()).isInstanceOf(AssertionError.class);
+        }
+    }
+
     /** The lost events would be merged with earlier ones, or are the first after empty generations. */
     @ParameterizedTest
     @CsvSource({"10, 200", "0, 0", "0, 200"})
