@@ -6,10 +6,10 @@
 
 **Cause.** A period is read from the largest windows that fit. An incomplete one holds only what the new cluster accepted, though smaller windows in it were sealed and restored.
 
-**Fix.** `export` and `usage` read an incomplete window from the next smaller size. If those have expired they keep the large one, since refusing would leave the period with no invoice.
+**Fix.** `export` and `usage` read an incomplete window from the next smaller size. If those have expired, [they refuse](N-expiry-shrinks-disaster-invoice.md).
 
 **A first try** divided every incomplete window. A tester of the fix, a model, showed that a recompute of the new cluster's first hour then missed the invoice, since its minutes had sealed with the bad build. So only a window that begins with a restored one is divided.
 
 That missed [a recompute of such a window](N-recompute-of-partly-restored-window.md), and [restored windows other than the first](N-first-minute-hides-restored-windows.md).
 
-**Test.** `PeriodUsageTest.anIncompleteHourIsReadFromItsMinutesUnlessThoseHaveExpired`.
+**Test.** `PeriodUsageTest.anIncompleteHourIsReadFromItsMinutesAndRefusedOnceThoseHaveExpired`.

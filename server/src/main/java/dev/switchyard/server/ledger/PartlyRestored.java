@@ -8,6 +8,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
+import dev.switchyard.server.http.Problem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,15 +70,26 @@ public record PartlyRestored(LedgerClient ledger, Settings settings) {
                         : whole(WindowRun.of(each.window())));
     }
 
-    /** It stays as it is if nothing in it was restored or restated, or if that has expired. */
+    /** It stays as it is if nothing in it was restored or restated. */
     private CompletableFuture<Tiling> tileIncomplete(Window window) {
-        WindowRun smaller = partsOf(window);
-        return read(smaller)
-                .thenCompose(parts -> parts.stream().anyMatch(WindowRows::expired)
-                        ? whole(WindowRun.of(window))
-                        : tileEach(parts)
-                                .thenCompose(divided ->
-                                        ledger.history().thenCompose(history -> choose(window, divided, history))));
+        return read(partsOf(window))
+                .thenCompose(parts -> tileEach(parts)
+                        .thenCompose(
+                                divided -> ledger.history().thenCompose(history -> choose(window, divided, history)))
+                        .thenApply(chosen -> requireKept(window, parts, chosen)));
+    }
+
+    /** The window cannot stand in for parts that have expired: the period's total would change. */
+    private static Tiling requireKept(Window window, List<WindowRows> parts, Tiling chosen) {
+        if (parts.stream().anyMatch(WindowRows::expired) && !chosen.runs().equals(List.of(WindowRun.of(window)))) {
+            throw new Problem(
+                    410,
+                    "the incomplete window " + window
+                            + " is billed from its smaller ones, which are past their retention; take the periods before and after it,"
+                            + " and read that window by itself (export --window), which lacks what only the smaller ones had."
+                            + " A backup from before they expired still has them");
+        }
+        return chosen;
     }
 
     private WindowRun partsOf(Window window) {
@@ -102,19 +114,8 @@ public record PartlyRestored(LedgerClient ledger, Settings settings) {
         WindowRun large = WindowRun.of(window);
         WindowRun own = new WindowRun(settings.smallestS(), ownFromS, window.endS());
         Tiling rest = new Tiling(List.of(large), List.of(own, large), Map.of(window, maker.inheritedPosition()));
-        return joined(WindowRun.tiles(window.startS(), ownFromS, settings.windowsS()), this::tileKept)
+        return joined(WindowRun.tiles(window.startS(), ownFromS, settings.windowsS()), this::tile)
                 .thenApply(restored -> then(restored, rest));
-    }
-
-    /** Adjustments outlast their windows. */
-    private CompletableFuture<Tiling> tileKept(WindowRun run) {
-        return read(run)
-                .thenCompose(windows -> joined(
-                        windows,
-                        each -> each.expired()
-                                ? CompletableFuture.completedFuture(
-                                        new Tiling(List.of(), List.of(WindowRun.of(each.window())), Map.of()))
-                                : tileEach(List.of(each))));
     }
 
     private static CompletableFuture<Tiling> whole(WindowRun run) {

@@ -178,18 +178,19 @@ class PeriodUsageTest {
         assertThat(reply.body()).contains(cause);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, 8400", "true, 7200"})
-    void anIncompleteHourIsReadFromItsMinutesUnlessThoseHaveExpired(boolean expired, long sum) throws IOException {
+    @Test
+    void anIncompleteHourIsReadFromItsMinutesAndRefusedOnceThoseHaveExpired() throws IOException {
         lostFromS = time("05:20:00").getEpochSecond();
         lostUntilS = time("06:00:00").getEpochSecond();
-        minutesHaveExpired = expired;
+        String period = USAGE + "from=" + time("04:00:00") + "&to=" + time("07:00:00") + "&incomplete=true";
 
-        JsonNode reply = client.get(USAGE + "from=" + time("04:00:00") + "&to=" + time("07:00:00") + "&incomplete=true")
-                .json();
+        JsonNode reply = client.get(period).json();
 
         assertThat(reply.get("status").asText()).isEqualTo("incomplete");
-        assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(sum);
+        assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(8400);
+
+        minutesHaveExpired = true;
+        assertThat(client.get(period).status()).isEqualTo(410);
     }
 
     /** The backup has 20 minutes and adjustment 1. The new cluster's hour has a sum of 7, and its minutes a bad build's 60. */

@@ -1,6 +1,7 @@
 package dev.switchyard.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.backup.Era;
@@ -35,7 +36,7 @@ class PartlyRestoredTest {
     @ParameterizedTest
     @CsvSource({
         "RRRRIIOOO, '', 6s:0-6 2s:6-12 6s:12-18",
-        "RRRRIIOOO, expired, 6s:0-18",
+        "IOOOOOOOO, expired, 18s:0-18",
         "IRRRIIOOO, stuck, 2s:0-12 6s:12-18",
         "IRIOOOOOO, '', 2s:0-6 6s:6-18",
         "IRRRRRRRR, stuck, 2s:0-6 6s:6-18",
@@ -43,7 +44,7 @@ class PartlyRestoredTest {
         "iiIIIIOOO, '', 2s:0-6 6s:6-18",
         "IIIIIIOOO, recomputed, 18s:0-18",
         "RRRRIIOOO, recomputed, 6s:0-6 2s:6-8 18s:0-18",
-        "RRRRIIOOO, recomputed expired, 6s:0-6 18s:0-18",
+        "IIIIIIOOO, recomputed expired, 18s:0-18",
         "RRRRIIOOO, recomputed restated:v2-b1, 6s:0-6 2s:6-12 6s:12-18",
         "RRRRIIOOO, recomputed restated:v1-b3, 6s:0-6 2s:6-12 6s:12-18",
         "RRRRIIOOO, recomputed restated:v1-b2, 6s:0-6 2s:6-8 18s:0-18",
@@ -57,6 +58,15 @@ class PartlyRestoredTest {
             assertThat(tiles(cluster(letters, state, restores)))
                     .as("after %d restores", restores)
                     .isEqualTo(tiles);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"expired", "recomputed expired"})
+    void aPeriodIsRefusedOnceRestoredWindowsThatItNeedsHaveExpired(String state) {
+        for (int restores = 1; restores <= 3; restores++) {
+            PartlyRestored cluster = cluster("RRRRIIOOO", state, restores);
+            assertThatThrownBy(() -> tiles(cluster)).hasMessageContaining("past their retention");
         }
     }
 
