@@ -122,12 +122,27 @@ final class RecomputeRules {
         if (beginsAgain(hold, replace)) {
             return;
         }
-        LedgerOrder order = hold.replacement(state.timeS(), replace.sealedS());
+        LedgerOrder order = withReach(hold, replace).replacement(state.timeS(), replace.sealedS());
         long epoch = give(replace.logAfterS() == null ? order : order.sparingBackfills());
         String detail = hold.repairsOnly()
                 ? "%s's windows of the earlier ramp now have %s's rows".formatted(hold.version(), hold.like())
                 : "%s's unsealed windows now have the rows of build %s".formatted(hold.version(), hold.build());
         state.note(actor, "recomputed", detail, epoch);
+    }
+
+    /** A hold of a release up to 0.3 has no reach, and without one its windows' backfills would stay as they are. */
+    private LedgerOrder withReach(LedgerOrder hold, Change.Replace replace) {
+        if (hold.reach() != null || replace.logAfterS() == null) {
+            return hold;
+        }
+        Scope all = Scope.of(
+                state,
+                hold.version(),
+                replace.sealedS(),
+                0,
+                window -> !recomputes().hasRowsOf(hold.like(), 0, hold.version(), window));
+        LedgerOrder.Reach reach = new LedgerOrder.Reach(0, 0, !all.startsBefore(hold), 0, null);
+        return LedgerOrder.hold(hold.version(), hold.atS(), hold.build(), hold.like(), hold.replayAfterS(), reach);
     }
 
     /** Only now is it certain which windows are held, and so how much log their guards have kept. */

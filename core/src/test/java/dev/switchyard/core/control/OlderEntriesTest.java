@@ -11,12 +11,15 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Control's logs as earlier releases left them, some with an entry that ended every replica. */
 class OlderEntriesTest {
@@ -162,6 +165,22 @@ class OlderEntriesTest {
 
         assertThat(newest().order().replayAfterS()).isEqualTo(START_S);
         assertThat(newest().order().outdatesGuardAt(START_S + 20)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecomputeFromBeforeTheUpgradeReachesItsBackfillsUnlessAnOlderEntryEndedIt(boolean older) {
+        state.apply(new Change.Tick(START_S + 5));
+        order(Command.RampSet.of("v2", 50, Command.By.BUCKETS), false);
+        state.apply(new Change.Tick(START_S + 25));
+        assertThat(order(new Command.Rollback(true), false).succeeded()).isTrue();
+        state.apply(new Change.Upgrade());
+
+        state.apply(new Change.Replace(
+                revision(), "v2", Map.of(), older ? null : newest().order().replayAfterS()));
+
+        assertThat(newest().order().kind()).isEqualTo(LedgerOrder.Kind.REPLACE);
+        assertThat(newest().order().reach()).isEqualTo(older ? null : new LedgerOrder.Reach(0, 0, true, 0, null));
     }
 
     @Test
