@@ -8,6 +8,6 @@ Found by the tester of the operator's tools, a model.
 
 **Fix.** `Sealing.isSealed` is the one rule, for `Progress` and `Era`, and an era stores the holds. Expiry and the proof for `--nothing-lost` use its lower bound, `Sealing.throughS`.
 
-**Cost.** Backup format 3. A file that an earlier release took during a recompute lacks the holds, and cannot be mended: take a new one.
+**Cost.** Backup format 3. A file that an earlier release took during a recompute lacks the holds, so [`restore` infers them](N-old-backup-during-recompute.md).
 
 **Test.** `ProgressTest`.

@@ -2,7 +2,9 @@ package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.setup.PrivateFiles;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupParser;
 import dev.switchyard.core.backup.BackupRecord;
@@ -42,6 +44,8 @@ public final class BackupCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
+        // This comes first, so that whatever was billed off the list is in the file.
+        boolean leavesLate = mayListLateEvents(api);
         Start start = api.get("/v1/backup", Start.class);
         PrivateFiles.write(file, draft -> {
             append(BackupFormat.preamble(), draft);
@@ -54,9 +58,14 @@ public final class BackupCommand extends ClusterCommand {
             append(
                     new End(
                             written.windows(),
-                            api.get("/v1/backup", Start.class).history().keptFromS()),
+                            api.get("/v1/backup", Start.class).history().keptFromS(),
+                            leavesLate),
                     draft);
         });
+        if (leavesLate) {
+            out.note("The late list has unbilled events, or could not be read, and no backup holds it."
+                    + " Before a planned move, run `late bill` and back up again.");
+        }
         Instant takenAt = Instant.ofEpochSecond(start.history().newest().timeS());
         Result result = new Result(
                 file.toAbsolutePath().toString(),
@@ -70,6 +79,16 @@ public final class BackupCommand extends ClusterCommand {
                 result,
                 "Saved %d sealed windows (%d new) as of %s to %s.%n%s"
                         .formatted(result.windows(), fetched, takenAt, file, lacking(start)));
+    }
+
+    private static boolean mayListLateEvents(ClusterApi api) {
+        try {
+            // A small page would take a step for each event that has been billed.
+            LateEvents page = api.get("/v1/late-events?limit=10000", LateEvents.class);
+            return !page.events().isEmpty() || LateBillCommand.mayLackSome(page.missingNodes());
+        } catch (ApiException e) {
+            return true; // The history is worth saving without the answer.
+        }
     }
 
     private static String lacking(Start start) {

@@ -1,6 +1,7 @@
 package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupParser;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
@@ -8,7 +9,10 @@ import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.MalformedException;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
@@ -20,7 +24,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /** A backup file that has been read to its end and found whole. */
-record BackupFile(Start start, long windows, long bytes, String sha256) {
+record BackupFile(Start start, long windows, String sha256) {
     /** Hands each record to the visitor as it is read, so the visitor's work counts only if this returns. */
     static BackupFile check(Path file, Consumer<BackupRecord> visitor) throws IOException {
         if (!Files.isRegularFile(file)) {
@@ -43,11 +47,26 @@ record BackupFile(Start start, long windows, long bytes, String sha256) {
                 throw new MalformedException("it is cut short, or is not a Switchyard backup");
             }
             String sha256 = HexFormat.of().formatHex(in.getMessageDigest().digest());
-            return new BackupFile(Objects.requireNonNull(parser.start()), parser.windows(), parser.offset(), sha256);
+            return new BackupFile(Objects.requireNonNull(parser.start()), parser.windows(), sha256);
         } catch (MalformedException e) {
             throw Failure.refused("cannot use " + file + ": " + e.getMessage() + " (at byte " + parser.offset() + ")");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
+        }
+    }
+
+    /** Copies a file that is whole, with another first record. */
+    static void copy(Path file, Start start, Path target) throws IOException {
+        try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(target))) {
+            out.write(BackupFormat.preamble().copy());
+            check(file, record -> {
+                try {
+                    out.write(BackupFormat.frame(record instanceof Start ? start : record)
+                            .copy());
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
         }
     }
 

@@ -29,14 +29,14 @@ final class LateBillCommand extends ClusterCommand {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30)).withTimeout(Duration.ofSeconds(30));
         LateBill all = billAll(api);
         // The next round lists only what is left.
-        for (int attempt = 1; (all.unknown() > 0 || mayLackSome(all)) && attempt < ATTEMPTS; attempt++) {
+        for (int attempt = 1; (all.unknown() > 0 || mayLackSome(all.missingNodes())) && attempt < ATTEMPTS; attempt++) {
             all = sum(new LateBill(all.adjusted(), all.duplicate(), 0, 0, null, 0, List.of()), billAll(api));
         }
         if (all.unknown() > 0) {
             throw Failure.unknown(
                     text(all) + "\n" + Text.count(all.unknown(), "event") + " got no verdict; run it again");
         }
-        if (mayLackSome(all)) {
+        if (mayLackSome(all.missingNodes())) {
             throw Failure.unknown(text(all) + "\nNo whole list from " + String.join(", ", all.missingNodes())
                     + ", so some events may be unbilled; run it again once each is back or removed");
         }
@@ -46,8 +46,8 @@ final class LateBillCommand extends ClusterCommand {
     }
 
     /** A late event is refused only once two nodes have it. */
-    private static boolean mayLackSome(LateBill bill) {
-        return bill.missingNodes().size() > 1;
+    static boolean mayLackSome(List<String> missingNodes) {
+        return missingNodes.size() > 1;
     }
 
     private LateBill billAll(ClusterApi api) {

@@ -8,6 +8,7 @@ import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Durations;
@@ -16,6 +17,7 @@ import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.HttpURLConnection;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,6 +53,13 @@ public final class RestoreCommand extends ClusterCommand {
                     "The old cluster accepted no event after the backup began, so no window is incomplete. It is refused unless the file shows that it holds all earlier ones.")
     private boolean nothingLost;
 
+    @Option(
+            names = "--drop-late",
+            description =
+                    "With --nothing-lost: go on although the old cluster had unbilled late events, and give them up.")
+    private boolean dropLate;
+
+    private boolean leavesLate;
     private boolean clocksJumped;
 
     private record Result(
@@ -67,17 +76,24 @@ public final class RestoreCommand extends ClusterCommand {
         BackupFile backup = BackupFile.check(file, record -> {
             if (record instanceof BackupRecord.Sealed sealed && sealed.last()) {
                 windows.add(sealed.header().window());
+            } else if (record instanceof BackupRecord.End end) {
+                leavesLate = end.leavesLate();
             }
         });
         String content = backup.windows() + " sealed windows as of " + backup.takenAt();
         if (checkOnly) {
             return out.result(result(backup, null, List.of()), file + " is whole: " + content + ".");
         }
+        if (nothingLost && leavesLate && !dropLate) {
+            throw Failure.refused(
+                    "the old cluster's late list had unbilled events, or could not be read, and no backup holds it;"
+                            + " run `late bill` there and back up again, or add --drop-late to give them up");
+        }
         // Log time lags while the new cluster is down, and this machine's clock may be wrong, so both must say so.
         Instant takenBy = backup.takenAt().minus(JUMP);
         clocksJumped = takenBy.isAfter(Instant.now())
                 && takenBy.isAfter(cluster.api().status().logTime());
-        RestoreProgress done = upload(backup, windows);
+        RestoreProgress done = uploadMended(backup, windows);
         Unfinished unfinished = backup.start().unfinished();
         if (unfinished.any()) {
             out.note("WARNING: restating had not finished for " + unfinished.describe()
@@ -120,12 +136,29 @@ public final class RestoreCommand extends ClusterCommand {
                 backup.start().clusterId(), backup.takenAt(), backup.windows(), backup.sha256(), completeFrom, leftOut);
     }
 
+    /** A file that lacks its holds is sent as a copy that has them, under its own SHA-256. */
+    private RestoreProgress uploadMended(BackupFile backup, List<Window> windows) throws IOException {
+        BackupRecord.Start mended = UnrecordedHolds.addTo(backup.start(), windows);
+        if (mended.equals(backup.start())) {
+            return upload(file, backup, windows);
+        }
+        Path copy = Files.createTempFile("switchyard-restore", "");
+        try {
+            BackupFile.copy(file, mended, copy);
+            out.note(
+                    "An earlier release took this backup during a recompute, so windows that it may have held count as unsealed.");
+            return upload(copy, backup, windows);
+        } finally {
+            Files.deleteIfExists(copy);
+        }
+    }
+
     /** The last byte ends the restore and starts the windows' retention, which is therefore set before it. */
-    private RestoreProgress upload(BackupFile backup, List<Window> windows) throws IOException {
+    private RestoreProgress upload(Path source, BackupFile backup, List<Window> windows) throws IOException {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
         boolean begun = false;
-        try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
-            long lastByte = backup.bytes() - 1;
+        try (RandomAccessFile in = new RandomAccessFile(source.toFile(), "r")) {
+            long lastByte = in.length() - 1;
             RestoreProgress progress = offer(api, backup, 0, new byte[0]);
             if (clocksJumped && progress.offset() == 0) {
                 requireFoundedAfter(windows, backup.start().settings(), progress);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.switchyard.cli.Switchyard;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupFormat;
+import dev.switchyard.core.backup.BackupParser;
 import dev.switchyard.core.backup.BackupRecord.End;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
@@ -14,12 +16,16 @@ import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -28,9 +34,12 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +61,9 @@ class BackupCommandsTest {
     private final List<String> restoreQueries = new CopyOnWriteArrayList<>();
     private final StringWriter said = new StringWriter();
     private volatile long logTimeS = nowS;
+    private volatile int lateStatus = 200;
+    private volatile Map<String, List<?>> late = Map.of("events", List.of(), "missing_nodes", List.of());
+    private final ByteArrayOutputStream uploaded = new ByteArrayOutputStream();
     private volatile int sliceStatus = 200;
     private volatile RestoreProgress progress = new RestoreProgress(true, 0, 1, nowS - 9 * DAY_S, nowS, null);
 
@@ -60,11 +72,12 @@ class BackupCommandsTest {
     @BeforeEach
     void start() throws IOException {
         node.createContext("/v1/status", call -> reply(call, 200, Map.of("log_time", Instant.ofEpochSecond(logTimeS))));
+        node.createContext("/v1/late-events", call -> reply(call, lateStatus, late));
         node.createContext("/v1/backup", call -> reply(call, 200, start(nowS - 3600, nowS)));
         node.createContext("/v1/backup/windows", call -> call.sendResponseHeaders(200, -1));
         node.createContext("/v1/restore", call -> {
             restoreQueries.add(call.getRequestURI().getQuery());
-            reply(call, call.getRequestBody().readAllBytes().length == 0 ? 200 : sliceStatus, progress);
+            reply(call, call.getRequestBody().transferTo(uploaded) == 0 ? 200 : sliceStatus, progress);
         });
         node.start();
         Files.writeString(
@@ -126,9 +139,51 @@ class BackupCommandsTest {
         assertThat(said.toString().contains("found a new one")).isEqualTo(exitCode == 1);
     }
 
-    private int run(String command, Path file) {
+    @ParameterizedTest
+    @CsvSource({"200, 0, 1, 0", "200, 1, 0, 1", "200, 0, 2, 1", "403, 0, 0, 1"})
+    void aPlannedMoveLeavesLateEventsBehindOnlyIfToldTo(int status, int listed, int missing, int exitCode) {
+        lateStatus = status;
+        late = Map.of(
+                "events", Collections.nCopies(listed, Map.of()), "missing_nodes", Collections.nCopies(missing, "n"));
+        Path file = dir.resolve("moved");
+        assertThat(run("backup", file)).as(said::toString).isZero();
+
+        assertThat(run("restore", file, "--nothing-lost")).as(said::toString).isEqualTo(exitCode);
+        assertThat(restoreQueries.isEmpty()).isEqualTo(exitCode == 1);
+        assertThat(run("restore", file, "--nothing-lost", "--drop-late")).isZero();
+        assertThat(run("restore", file)).isZero();
+    }
+
+    /** The file has one shared minute. Both versions had passed the next, but v1 perhaps only after v2's hold began. */
+    @ParameterizedTest
+    @CsvSource({"HOLD, 0, false", "REPLACE, 0, false", "REPLACE, -1, true", "RELEASE, 0, true"})
+    void anOldBackupDuringARecomputeCallsNoWindowSealedThatMayBeHeld(
+            LedgerOrder.Kind kind, long orderedInS, boolean sealed) throws IOException {
+        BucketSet half = BucketSet.of(IntStream.range(0, 2048));
+        LedgerOrder order = LedgerOrder.of(kind, "v2", nowS + orderedInS);
+        Epoch shared = new Epoch(1, 0, Map.of("v1", half, "v2", half.complement()), Map.of(), null, order, null);
+        Era era = new Era(nowS, new Routing(List.of(shared)), Map.of("v1", nowS, "v2", nowS), Long.MIN_VALUE);
+        History history = new History(List.of(era), 1, Map.of(), 1, 0);
+        Start old = new Start("cluster", SETTINGS, Retention.defaults(SETTINGS), history, 0, null, Unfinished.NONE);
+        Window stored = Window.containing(60, nowS - 3600);
+        progress = new RestoreProgress(false, 0, 0, 0, nowS, null);
+        sliceStatus = 409;
+
+        run("restore", file(old, stored));
+
+        BackupParser sent = new BackupParser();
+        sent.feed(Bytes.of(uploaded.toByteArray()), record -> {});
+        Era restored = sent.start().history().newest();
+        assertThat(sent.windows()).isOne();
+        assertThat(restored.hadSealed(new Window(60, stored.startS() - 60), SETTINGS))
+                .isTrue();
+        assertThat(restored.hadSealed(new Window(60, stored.endS()), SETTINGS)).isEqualTo(sealed);
+    }
+
+    private int run(String command, Path file, String... options) {
         PrintWriter out = new PrintWriter(said);
-        return Switchyard.run(out, out, command, file.toString(), "--dir", dir.toString());
+        Stream<String> call = Stream.of(command, file.toString(), "--dir", dir.toString());
+        return Switchyard.run(out, out, Stream.concat(call, Stream.of(options)).toArray(String[]::new));
     }
 
     /** With one window, which sealed just before it was taken. */
@@ -137,8 +192,13 @@ class BackupCommandsTest {
     }
 
     private Path file(long foundedS, long takenS, Window window) throws IOException {
+        return file(start(foundedS, takenS), window);
+    }
+
+    private Path file(Start start, Window window) throws IOException {
+        long takenS = start.history().newest().timeS();
         Encoder out = new Encoder().putRaw(BackupFormat.preamble());
-        BackupFormat.writeFrame(start(foundedS, takenS), out);
+        BackupFormat.writeFrame(start, out);
         BackupFormat.writeFrame(
                 new Sealed(new WindowHeader(window, 1, true, takenS, 1, 1, List.of(), Map.of()), List.of()), out);
         BackupFormat.writeFrame(new End(1, Map.of()), out);

@@ -110,10 +110,15 @@ public sealed interface BackupRecord {
      *
      * @param keptFromS as in {@link History}, but read after the last window: one that expired meanwhile is missing,
      *     and must not pass for empty
+     * @param leavesLate whether the cluster's late list, which no backup holds, had events or could not be read
      */
-    record End(long windows, Map<Long, Long> keptFromS) implements BackupRecord {
+    record End(long windows, Map<Long, Long> keptFromS, boolean leavesLate) implements BackupRecord {
         public End {
             keptFromS = Map.copyOf(keptFromS);
+        }
+
+        public End(long windows, Map<Long, Long> keptFromS) {
+            this(windows, keptFromS, false);
         }
     }
 }

@@ -65,6 +65,10 @@ public record Era(
         return new Era(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, made);
     }
 
+    Era holding(Map<String, Map<String, Long>> held) {
+        return new Era(timeS, routing, committedS, held, completeFromS, clusterId, foundedS, corrections);
+    }
+
     /** Without whatever it had sealed after that time. */
     public Era until(long latestS) {
         return new Era(

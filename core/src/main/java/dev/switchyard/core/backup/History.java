@@ -31,8 +31,12 @@ public record History(List<Era> eras, long position, Map<Long, Long> keptFromS, 
 
     /** With the corrections of its own cluster. */
     public History with(Era.Corrections corrections) {
+        return withNewest(newest().with(corrections));
+    }
+
+    History withNewest(Era era) {
         List<Era> all = new ArrayList<>(eras);
-        all.set(all.size() - 1, newest().with(corrections));
+        all.set(all.size() - 1, era);
         return new History(all, position, keptFromS, unsealed, foundedS);
     }
 
