@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Precedence(Map<String, Long> revisions) {
     public static final String OVERTAKEN =
-            "a later command came first, so this one changed nothing; see status, and run it again if it is still wanted";
+            "this attempt was not carried out, since a later command or another attempt of this one came first;"
+                    + " if you sent it twice, it may be in effect; see status, and run it again if it is still wanted";
 
     static final Precedence NONE = new Precedence(Map.of());
 

@@ -59,6 +59,18 @@ class PrecedenceTest {
     }
 
     @Test
+    void aResendIsNotToldThatItsCommandChangedNothing() {
+        Request first = sentNow("ana");
+        assertThat(rig.send(first)).extracting(Outcome::kind).containsExactly(Outcome.Kind.DONE);
+        long revision = rig.status().revision();
+
+        List<Outcome> replies = rig.send(new Request("resent", "ana", STEP, first.seenRevision()));
+
+        assertThat(replies.get(0).message()).contains("may be in effect").doesNotContain("changed nothing");
+        assertThat(rig.status().revision()).isEqualTo(revision);
+    }
+
+    @Test
     void neitherAPlansStepsNorOtherSubjectsOvertakeACommand() {
         rig.done(Command.RampStart.of("v2", List.of(5.0, 50.0), 600, true));
         Request step = sentNow("ana");
