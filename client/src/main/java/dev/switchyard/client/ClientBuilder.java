@@ -148,6 +148,7 @@ public final class ClientBuilder {
                     carrier,
                     policy,
                     network.loops().next());
+            directory.onLayout(router::reconsider);
             MemoryBudget budget = new MemoryBudget(memoryBytes);
             if (!waitForStalledLogs) {
                 router.shedStalledWhen(budget::isAwaited);

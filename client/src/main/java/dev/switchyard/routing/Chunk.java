@@ -133,6 +133,7 @@ final class Chunk {
                         partitioner.log(reader), log -> new Chunk(sequence, createdMs, new byte[0]));
                 part.inDoubt = inDoubt;
                 part.turn = turn;
+                part.awaited = awaited;
                 part.take(piece.delivery, slot, reader);
             }
         }

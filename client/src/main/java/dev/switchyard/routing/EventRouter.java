@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventRouter implements AutoCloseable {
     private static final int MAX_REQUEST_BYTES = 2 << 20;
+    /** A node that has just started may not know of a split yet. */
+    private static final int LAYOUTS_TO_SHRINK = 3;
 
     private final Leaders leaders;
     private final Carrier carrier;
@@ -42,6 +44,7 @@ public final class EventRouter implements AutoCloseable {
     /** Rounds of any other beat stop. */
     private @Nullable RoundBeat beat;
 
+    private int smallerLayoutsInARow;
     private boolean closed;
 
     /** @param loop best the one that the carrier's sockets use */
@@ -61,11 +64,29 @@ public final class EventRouter implements AutoCloseable {
 
     /** Takes note of a split. Events that wait for a log that has lost them are sorted again once it says so. */
     public synchronized void growTo(int logs) {
-        while (queues.size() < Math.min(logs, partitioner.partitions())) {
+        int count = Math.min(logs, partitioner.partitions());
+        while (queues.size() < count) {
             queues.add(new LogQueue(queues.size(), policy, heldBytes));
         }
-        if (queues.size() > partitioner.logs()) {
-            partitioner = partitioner.withLogs(queues.size());
+        if (count > partitioner.logs()) {
+            partitioner = partitioner.withLogs(count);
+        }
+    }
+
+    /**
+     * Takes note of a node's layout, since a cluster that is founded again has none of its splits. Too few logs never make
+     * an event count twice: a log that has split turns it away.
+     */
+    public synchronized void reconsider(Layout layout) {
+        int logs = layout.partitioner().logs();
+        boolean smaller = logs < partitioner.logs()
+                && partitioner.withLogs(logs).equals(layout.partitioner())
+                && anyIsLed(0, logs)
+                && !anyIsLed(logs, partitioner.logs());
+        smallerLayoutsInARow = smaller ? smallerLayoutsInARow + 1 : 0;
+        if (smallerLayoutsInARow == LAYOUTS_TO_SHRINK) {
+            smallerLayoutsInARow = 0;
+            partitioner = layout.partitioner();
         }
     }
 
@@ -102,6 +123,10 @@ public final class EventRouter implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         giveUpOnAll();
+    }
+
+    private boolean anyIsLed(int fromLog, int toLog) {
+        return queues.subList(fromLog, toLog).stream().anyMatch(queue -> leaders.leader(queue.group) != null);
     }
 
     private synchronized void giveUpOnAll() {
@@ -152,6 +177,9 @@ public final class EventRouter implements AutoCloseable {
 
     private synchronized Map<String, List<Flight>> departures() {
         long nowMs = Loops.nowMs();
+        for (int gone = partitioner.logs(); gone < queues.size(); gone++) {
+            queues.get(gone).withdrawAll().forEach(this::sortAgain);
+        }
         if (senderWaits.getAsBoolean()) {
             shedStalled(nowMs);
         }
@@ -205,13 +233,15 @@ public final class EventRouter implements AutoCloseable {
         }
     }
 
+    private void sortAgain(Chunk chunk) {
+        chunk.sortBy(partitioner).forEach((log, part) -> queues.get(log).adopt(part));
+    }
+
     private synchronized void land(Flight flight, Verdicts verdicts, @Nullable Throwable failure) {
         if (failure == null && verdicts.outcome() == Verdicts.Outcome.SPLIT) {
             growTo(verdicts.logs());
             if (flight.queue.withdraw(flight)) {
-                flight.chunk
-                        .sortBy(partitioner)
-                        .forEach((log, part) -> queues.get(log).adopt(part));
+                sortAgain(flight.chunk);
             }
         } else if (failure == null) {
             flight.queue.answered(flight, verdicts, Loops.nowMs());

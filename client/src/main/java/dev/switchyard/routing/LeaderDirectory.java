@@ -20,6 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
     private final ScheduledExecutorService loop = Loops.start("leader-directory");
     private final Map<GroupId, GroupView> groups = new ConcurrentHashMap<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final List<Consumer<Layout>> layoutListeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean reviewDue = new AtomicBoolean();
     private final Map<String, Watch> watches = new HashMap<>();
     private long nextLayoutMs;
@@ -94,10 +96,16 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
         listeners.add(listener);
     }
 
+    /** The listener gets a node's layout about once a second while some group has no leader, and must not block. */
+    public void onLayout(Consumer<Layout> listener) {
+        layoutListeners.add(listener);
+    }
+
     /** Takes a hint of where groups are. */
     public void learn(Layout layout) {
         loop.execute(() -> {
             layout.placement().forEach(claim -> view(claim.group()).place(claim.replicas()));
+            layoutListeners.forEach(listener -> listener.accept(layout));
             reviewSoon();
         });
     }

@@ -4,10 +4,12 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -144,19 +146,38 @@ final class LogQueue {
         return flying;
     }
 
-    /** Takes a part of such a chunk. */
+    /** Lets go of every chunk, since the log does not exist. */
+    List<Chunk> withdrawAll() {
+        recallAll();
+        List<Chunk> chunks = new ArrayList<>();
+        while (!again.isEmpty()) {
+            chunks.add(again.remove());
+        }
+        for (Chunk chunk = intake.take(Long.MAX_VALUE); chunk != null; chunk = intake.take(Long.MAX_VALUE)) {
+            chunks.add(chunk);
+        }
+        chunks.forEach(chunk -> intake.hold(-chunk.size()));
+        return chunks;
+    }
+
+    /** Takes a part of a chunk that was withdrawn. */
     void adopt(Chunk part) {
         intake.hold(part.size());
-        again.add(part);
+        repeats.adopt(part);
+        (part.awaited.isEmpty() ? again : repeating).add(part);
     }
 
     void giveUpOnAll(Setback setback) {
+        recallAll();
+        giveUpOnWaiting(Long.MAX_VALUE, setback);
+    }
+
+    private void recallAll() {
         recall(flight -> true);
         resting.forEach(rest -> again.add(rest.chunk));
         resting.clear();
         again.addAll(repeating);
         repeating.clear();
-        giveUpOnWaiting(Long.MAX_VALUE, setback);
     }
 
     private void depart(String address, long nowMs, Consumer<Flight> departures) {

@@ -41,8 +41,8 @@ final class Repeats {
         makeRoom(chunk.count());
         EventReader event = new EventReader(chunk.bytes());
         for (int place = 0; event.next(); place++) {
-            long identity = HASH.hashBytesToLong(event.array(), event.keyOffset(), event.identityLength());
-            int content = (int) HASH.hashBytesToLong(event.array(), event.offset(), event.length());
+            long identity = identityOf(event);
+            int content = contentOf(event);
             int slot = find(identity);
             Turn first = turns[slot];
             if (first == null || (first != own && first.unsettled == 0)) {
@@ -64,9 +64,34 @@ final class Repeats {
         return free;
     }
 
+    /** Takes note of a chunk from another log's queue, if it has its turn already. */
+    void adopt(Chunk chunk) {
+        Turn own = chunk.turn;
+        if (own == null) {
+            return;
+        }
+        makeRoom(chunk.count());
+        for (EventReader event = new EventReader(chunk.bytes()); event.next(); ) {
+            long identity = identityOf(event);
+            int slot = find(identity);
+            Turn first = turns[slot];
+            if (first == null || first.unsettled == 0) {
+                put(slot, identity, contentOf(event), own);
+            }
+        }
+    }
+
     /** For when no chunk is unanswered. */
     void clear() {
         allocate(0);
+    }
+
+    private static long identityOf(EventReader event) {
+        return HASH.hashBytesToLong(event.array(), event.keyOffset(), event.identityLength());
+    }
+
+    private static int contentOf(EventReader event) {
+        return (int) HASH.hashBytesToLong(event.array(), event.offset(), event.length());
     }
 
     private int find(long identity) {
