@@ -4,10 +4,13 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -16,16 +19,20 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A copy of the group's offsets in a compacted topic. Brokers forget the offsets of a group that has been away for a
  * week, which would then pass for a new one: it would skip its backlog, and not know what was deleted unread.
  */
 record Bookmarks(KafkaSettings settings) {
+    private static final Logger LOG = LoggerFactory.getLogger(Bookmarks.class);
     private static final int FORMAT = 1;
     private static final Duration READ_PATIENCE = Duration.ofSeconds(30);
 
@@ -33,9 +40,29 @@ record Bookmarks(KafkaSettings settings) {
 
     record Value(int format, long offset, @Nullable Integer leaderEpoch, String metadata) {}
 
-    Map<TopicPartition, OffsetAndMetadata> read() {
-        Map<TopicPartition, OffsetAndMetadata> found = new HashMap<>();
-        TopicPartition only = new TopicPartition(settings.bookmarkTopic(), 0);
+    private record Dated(long writtenMs, OffsetAndMetadata offset) {}
+
+    /** The group's newest bookmarks, in the source's own topic or in these, which may be closed to it or hold other things. */
+    Map<TopicPartition, OffsetAndMetadata> read(List<String> otherTopics) {
+        Map<TopicPartition, Dated> newest = new HashMap<>();
+        readInto(newest, settings.bookmarkTopic());
+        for (String topic : otherTopics) {
+            Map<TopicPartition, Dated> found = new HashMap<>();
+            try {
+                readInto(found, topic);
+            } catch (AuthorizationException | Failure e) {
+                LOG.info("Looking no further for bookmarks in {}, which this source cannot read as such", topic);
+            }
+            found.forEach((partition, mark) ->
+                    newest.merge(partition, mark, BinaryOperator.maxBy(Comparator.comparingLong(Dated::writtenMs))));
+        }
+        return newest.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, each -> each.getValue().offset()));
+    }
+
+    private void readInto(Map<TopicPartition, Dated> found, String topic) {
+        TopicPartition only = new TopicPartition(topic, 0);
         try (Consumer<byte[], byte[]> consumer = new KafkaConsumer<>(
                 settings.forBookmarkReader(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             consumer.assign(List.of(only));
@@ -48,7 +75,6 @@ record Bookmarks(KafkaSettings settings) {
                 consumer.poll(Duration.ofMillis(100)).forEach(record -> take(record, found));
             }
         }
-        return found;
     }
 
     void write(Map<TopicPartition, OffsetAndMetadata> offsets) {
@@ -72,7 +98,7 @@ record Bookmarks(KafkaSettings settings) {
                 Json.encode(value).copy());
     }
 
-    private void take(ConsumerRecord<byte[], byte[]> record, Map<TopicPartition, OffsetAndMetadata> found) {
+    private void take(ConsumerRecord<byte[], byte[]> record, Map<TopicPartition, Dated> found) {
         try {
             Key key = Json.MAPPER.readValue(record.key(), Key.class);
             if (record.value() == null) {
@@ -88,8 +114,10 @@ record Bookmarks(KafkaSettings settings) {
             if (settings.group().equals(key.group())) {
                 found.put(
                         new TopicPartition(key.topic(), key.partition()),
-                        new OffsetAndMetadata(
-                                value.offset(), Optional.ofNullable(value.leaderEpoch()), value.metadata()));
+                        new Dated(
+                                record.timestamp(),
+                                new OffsetAndMetadata(
+                                        value.offset(), Optional.ofNullable(value.leaderEpoch()), value.metadata())));
             }
         } catch (IOException | IllegalArgumentException e) {
             throw Failure.refused("offset %s of %s is no bookmark that this release can read: %s"

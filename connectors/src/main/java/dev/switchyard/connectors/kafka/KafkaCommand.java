@@ -75,7 +75,7 @@ public final class KafkaCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         KafkaSettings settings = new KafkaSettings(
                 topics,
-                Objects.requireNonNullElse(deadLetterTopic, topics.get(0) + ".dead-letters"),
+                Objects.requireNonNullElse(deadLetterTopic, topics.get(0) + KafkaSettings.DEAD_LETTERS),
                 properties(),
                 Set.copyOf(acceptedGaps));
         // Kafka's clients warn at every attempt to reconnect. The source says once what it waits for.

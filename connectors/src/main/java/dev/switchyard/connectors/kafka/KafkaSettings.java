@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record KafkaSettings(
         List<String> topics, String deadLetterTopic, Map<String, String> properties, Set<String> acceptedGaps) {
+    static final String DEAD_LETTERS = ".dead-letters";
+    static final String BOOKMARKS = ".bookmarks";
+
     private static final int FETCH_BYTES = 4 << 20;
     /** So many fit in a third of the heap. */
     static final long MOST_KEPT_FETCHES = Math.max(1, Runtime.getRuntime().maxMemory() / 3 / FETCH_BYTES);
@@ -45,7 +48,7 @@ public record KafkaSettings(
     }
 
     String bookmarkTopic() {
-        return deadLetterTopic + ".bookmarks";
+        return deadLetterTopic + BOOKMARKS;
     }
 
     /** Where a group starts in a topic that is new to it. Null for the oldest record. */

@@ -71,7 +71,7 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics)
     private Map<TopicPartition, OffsetAndMetadata> bookmarks() {
         try {
             topics.makeBookmarks();
-            return new Bookmarks(topics.settings()).read();
+            return new Bookmarks(topics.settings()).read(topics.otherBookmarks());
         } catch (RetriableException e) {
             throw e;
         } catch (KafkaException e) {

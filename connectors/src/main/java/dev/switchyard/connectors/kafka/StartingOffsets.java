@@ -94,7 +94,7 @@ final class StartingOffsets {
         known.makeBookmarks();
         Bookmarks bookmarks = new Bookmarks(settings);
         Set<String> fresh = new HashSet<>(topics);
-        bookmarks.read().keySet().forEach(partition -> fresh.remove(partition.topic()));
+        bookmarks.read(known.otherBookmarks()).keySet().forEach(partition -> fresh.remove(partition.topic()));
         if (!fresh.isEmpty()) {
             Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>(starts);
             first.keySet().removeIf(partition -> !fresh.contains(partition.topic()));

@@ -8,18 +8,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Looks at the topics that are read, and makes those that the source writes. */
 record Topics(Admin admin, KafkaSettings settings) {
+    private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
     /** A segment is compacted only once it is closed. */
     private static final Map<String, String> COMPACTED = Map.of(
             TopicConfig.CLEANUP_POLICY_CONFIG,
@@ -40,8 +45,40 @@ record Topics(Admin admin, KafkaSettings settings) {
             if (!existing.contains(topic)) {
                 throw Failure.refused("Kafka has no topic '" + topic + "' that this user may see");
             }
+            refuseCompaction(topic);
         }
         makeDeadLetters();
+    }
+
+    /** To a consumer, the holes that compaction leaves look like those of transactions, so only the setting can tell. */
+    private void refuseCompaction(String topic) {
+        String gap = topic + "@compaction";
+        if (!settings.acceptedGaps().contains(gap) && isCompacted(topic)) {
+            throw Failure.refused(("topic '%s' is compacted, so Kafka deletes unread records whose key comes again, and"
+                            + " may have done so. Set its cleanup.policy to delete, and check its events against their"
+                            + " origin. If no two events share a key, add --accept-gap %s")
+                    .formatted(topic, gap));
+        }
+    }
+
+    /** False if Kafka will not say. The right to read a topic does not include its settings. */
+    private boolean isCompacted(String topic) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        try {
+            return Replies.await(admin.describeConfigs(List.of(resource)).all()).values().stream()
+                    .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
+                    .anyMatch(policy -> policy != null
+                            && String.valueOf(policy.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+        } catch (RetriableException e) {
+            throw e;
+        } catch (KafkaException e) {
+            LOG.warn(
+                    "Cannot check that {} is not compacted, which would lose events. Give the source the right"
+                            + " DescribeConfigs on it ({})",
+                    topic,
+                    KafkaSource.describe(e));
+            return false;
+        }
     }
 
     /** If it is missing. */
@@ -58,6 +95,18 @@ record Topics(Admin admin, KafkaSettings settings) {
 
     void makeBookmarks() {
         make(settings.bookmarkTopic(), Optional.of(1), COMPACTED);
+    }
+
+    /** Where the group may have kept bookmarks while it had another first topic or another dead-letter topic. */
+    List<String> otherBookmarks() {
+        Set<String> existing = list();
+        Set<String> besideATopic =
+                existing.stream().map(name -> name + KafkaSettings.BOOKMARKS).collect(Collectors.toSet());
+        return existing.stream()
+                .filter(name -> besideATopic.contains(name)
+                        || name.endsWith(KafkaSettings.DEAD_LETTERS + KafkaSettings.BOOKMARKS))
+                .filter(name -> !name.equals(settings.bookmarkTopic()))
+                .toList();
     }
 
     /** The ids of the topics that are read, but for those that are missing now. */

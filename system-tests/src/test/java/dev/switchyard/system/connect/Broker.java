@@ -28,10 +28,11 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** One real Kafka broker, in a process of its own. */
 record Broker(String address, Admin admin, Path dir, Process process) {
-    static Broker start(Children children, Path dir) throws Exception {
+    static Broker start(Children children, Path dir, String... moreSettings) throws Exception {
         int port = Ports.freeRange(2);
         Path config = Files.writeString(
-                dir.resolve("broker.properties"), """
+                dir.resolve("broker.properties"),
+                """
                 process.roles=broker,controller
                 node.id=1
                 listeners=PLAINTEXT://127.0.0.1:%s,CONTROLLER://127.0.0.1:%s
@@ -48,7 +49,7 @@ record Broker(String address, Admin admin, Path dir, Process process) {
                 transaction.state.log.num.partitions=1
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
-                """.formatted(port, port + 1, dir.resolve("kafka")));
+                """.formatted(port, port + 1, dir.resolve("kafka")) + String.join("\n", moreSettings));
         Process format =
                 children.java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "-c", config);
         assertThat(format.waitFor()).isZero();

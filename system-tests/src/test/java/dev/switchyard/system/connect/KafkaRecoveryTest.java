@@ -211,6 +211,41 @@ class KafkaRecoveryTest {
     }
 
     @Test
+    void aCompactedTopicIsRefusedUntilThatIsAccepted() throws Exception {
+        broker.createTopic("keyed", 1, Map.of("cleanup.policy", "compact,delete"));
+
+        Process refused = source("keyed", "");
+        TestCluster.await(
+                "it stops or reads",
+                () -> !refused.isAlive() || !broker.committed("keyed").isEmpty());
+        assertThat(CHILDREN.output(refused)).contains("is compacted", "--accept-gap keyed@compaction");
+        assertThat(refused.waitFor()).isEqualTo(1);
+
+        Process source = source("keyed", "", "--accept-gap=keyed@compaction");
+        TestCluster.await(
+                "it stops or reads",
+                () -> !source.isAlive() || !broker.committed("keyed").isEmpty());
+        stop(source);
+    }
+
+    @Test
+    void aForgottenGroupFindsItsNewestBookmarksUnderAnyDeadLetterTopic() throws Exception {
+        for (String topic : List.of("moved", "moved.bookmarks")) {
+            broker.createTopic(topic, 1, Map.of());
+            produce(topic, 0, 3);
+        }
+        List<String> deadLetters = List.of("moved.dead-letters", "elsewhere", "moved.dead-letters");
+        for (int run = 0; run < deadLetters.size(); run++) {
+            int end = 3 + 5 * run;
+            Process source = source("moved", "auto.offset.reset=latest", "--dead-letters=" + deadLetters.get(run));
+            TestCluster.await("every record is settled", () -> !source.isAlive() || broker.settled("moved") == end);
+            assertThat(stop(source)).contains(": " + (run == 0 ? 0 : 5) + " accepted, 0 duplicate");
+            broker.admin().deleteConsumerGroups(List.of("moved")).all().get();
+            produce("moved", 0, 5);
+        }
+    }
+
+    @Test
     void aCompressedBacklogOfThreeTimesTheHeapIsCounted() throws Exception {
         broker.createTopic("packed", 2, Map.of());
         String padded = "1,\"note\":\"" + "x".repeat(20_000) + "\"";

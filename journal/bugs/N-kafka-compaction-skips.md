@@ -1,0 +1,14 @@
+# The Kafka source passed over compacted records in silence
+
+Found by the tester of clients and connectors, a model.
+
+**How it showed.** With `cleanup.policy=compact,delete` and records keyed by tenant, 3 of 202 counted after a stop of the source.
+
+**Cause.** A gap shows only at a partition's start.
+
+**Fix.** The source refuses to start on a compacted topic. `--accept-gap TOPIC@compaction` is for topics in which no two events share a key.
+
+**Still open.** A source without the right `DescribeConfigs` only warns, since [one with the rights of 0.3.0 must start](N-bookmarks-needed-new-rights.md).
+The setting is read only at a start. Stopping at holes in the offsets was ruled out, and not built: a consumer sees the same holes at every transaction's marker.
+
+**Test.** `KafkaRecoveryTest.aCompactedTopicIsRefusedUntilThatIsAccepted`. `KafkaRightsTest` has the source without the right, and the test that is expected to fail.
