@@ -18,8 +18,14 @@ public final class Lifespan implements ITypeConverter<Duration> {
         }
     }
 
+    /** Windows of a minute or more are kept for months far more often than for minutes. */
+    public static long ofWindowsS(long sizeS, String text) {
+        parse(text, sizeS >= 60 ? Long.MAX_VALUE : 0);
+        return Durations.parseSeconds(text);
+    }
+
     /** @param mostMonths a count of {@code m} up to this is refused */
-    public static Duration parse(String text, long mostMonths) {
+    private static Duration parse(String text, long mostMonths) {
         Duration time = Durations.parse(text);
         long count = time.toMinutes();
         if (text.strip().matches("\\d+m") && count > 0 && count <= mostMonths) {

@@ -72,9 +72,7 @@ public final class RetentionCommand extends ClusterCommand {
             return 0;
         }
         try {
-            // Windows of a minute or more are kept for months far more often than for minutes.
-            Lifespan.parse(time, size.toMinutes() > 0 ? Long.MAX_VALUE : 0);
-            long seconds = Durations.parseSeconds(time);
+            long seconds = Lifespan.ofWindowsS(size.toSeconds(), time);
             if (seconds == 0) {
                 throw Failure.wrongCall("keep windows for at least 1s, or " + FOR_EVER);
             }

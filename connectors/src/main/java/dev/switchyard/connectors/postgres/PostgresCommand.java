@@ -48,7 +48,7 @@ public final class PostgresCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         DatabaseUrl url = new DatabaseUrl(database, System.getenv());
-        Selection chosen = windows.isEmpty() ? null : Selection.parse(String.join(",", windows));
+        Selection chosen = windows.isEmpty() ? null : Selection.typed(String.join(",", windows));
         PostgresSink.Summary summary = new PostgresSink(cluster.api(), url, schema, chosen).run(!once, interval);
         return out.result(
                 summary,

@@ -71,7 +71,7 @@ final class Schema {
                     !own,
                     owner);
         }
-        selection = chosen == null ? Selection.parse(feed("windows")) : chosen;
+        selection = chosen == null ? Selection.stored(feed("windows")) : chosen;
         // What the last selection passed over may be wanted now.
         sql.update(
                 "UPDATE feed SET windows = ?, position = 0, adjustment_position = 0 WHERE windows <> ?",

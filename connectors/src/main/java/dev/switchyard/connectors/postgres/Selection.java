@@ -1,11 +1,13 @@
 package dev.switchyard.connectors.postgres;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.Lifespan;
 import dev.switchyard.protocol.Durations;
 import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +20,24 @@ record Selection(SortedMap<Long, Long> keptS) {
     private static final long FOR_EVER = Long.MAX_VALUE;
 
     /** Such as {@code 1m=7d,1h}. */
-    static Selection parse(String text) {
+    static Selection typed(String text) {
+        return parse(text, Lifespan::ofWindowsS);
+    }
+
+    /** What {@link #toString} wrote, in which {@code m} always means minutes. */
+    static Selection stored(String text) {
+        return parse(text, (sizeS, time) -> Durations.parseSeconds(time));
+    }
+
+    private static Selection parse(String text, ToLongBiFunction<Long, String> lifespanS) {
         SortedMap<Long, Long> keptS = new TreeMap<>();
         try {
             for (String size : text.isEmpty() ? new String[0] : text.split(",", -1)) {
                 String[] parts = size.split("=", 2);
                 boolean forEver = parts.length == 1 || parts[1].strip().equals("forever");
-                long forS = forEver ? FOR_EVER : Durations.parseSeconds(parts[1]);
-                if (keptS.put(Durations.parseSeconds(parts[0]), forS) != null || forS == 0) {
+                long sizeS = Durations.parseSeconds(parts[0]);
+                long forS = forEver ? FOR_EVER : lifespanS.applyAsLong(sizeS, parts[1]);
+                if (keptS.put(sizeS, forS) != null || forS == 0) {
                     throw new IllegalArgumentException("name each size once, and keep it for more than 0s");
                 }
             }
