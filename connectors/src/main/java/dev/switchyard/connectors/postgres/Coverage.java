@@ -18,7 +18,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
     private static final String MISS = """
             INSERT INTO missed SELECT window_s, %1$s, %2$s FROM sizes, (SELECT ?::timestamptz AS expired) AS cluster
             WHERE window_s = ? AND %1$s < %2$s
-            ON CONFLICT (window_s, since) DO UPDATE SET until = excluded.until WHERE missed.until < excluded.until
+            ON CONFLICT (window_s, since, reason) DO UPDATE SET until = excluded.until WHERE missed.until < excluded.until
             RETURNING since > '-infinity'""";
 
     /** A wider --window cannot bring these back, but would bring their adjustments. */
@@ -28,7 +28,8 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
     private static final String MISS_UNSEALED = MISS.formatted("""
             least(sealed_before, (
                 SELECT min(window_start) FROM windows WHERE window_s = sizes.window_s AND NOT sealed AND window_start >= (
-                    SELECT coalesce(max(until), '-infinity') FROM missed WHERE window_s = sizes.window_s)))""", "expired");
+                    SELECT coalesce(max(until), '-infinity') FROM missed
+                    WHERE window_s = sizes.window_s AND reason = 'expired')))""", "expired");
 
     /** Its rows get no more amendments or adjustments, so they leave the view. */
     void hideDroppedSizes() {
@@ -39,6 +40,21 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                     && sql.update("UPDATE sizes SET copied = false WHERE window_s = ? AND copied", sizeS) > 0) {
                 LOG.warn(
                         "--window leaves out {}, so adjusted_totals has no rows of that size", Durations.format(sizeS));
+            }
+        }
+        sql.commit();
+    }
+
+    /**
+     * The feed leaves out incomplete windows but not their adjustments, so call it before those are stored. It replaces the
+     * spans, since a restore from a later backup has fewer.
+     */
+    void noteIncomplete(History history) {
+        schema.requireOwned();
+        sql.update("DELETE FROM missed WHERE reason = 'incomplete'");
+        for (long sizeS : settings.windowsS()) {
+            if (schema.selection().has(sizeS)) {
+                new Inheritance(history, settings).incomplete(sizeS).forEach(span -> missUncopied(sizeS, span));
             }
         }
         sql.commit();
@@ -80,6 +96,38 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
             }
         }
         sql.commit();
+    }
+
+    /** A window that the old cluster gave as final stays in the view: there is no other copy. */
+    private void missUncopied(long sizeS, Inheritance.Span span) {
+        long sinceS = span.sinceS();
+        for (String found : sql.query(
+                "SELECT " + Sql.WINDOW + " FROM windows"
+                        + " WHERE window_s = ? AND window_start >= ? AND window_start < ? ORDER BY window_start",
+                sizeS,
+                Instant.ofEpochSecond(span.sinceS()),
+                Instant.ofEpochSecond(span.untilS()))) {
+            Window copied = Sql.window(found);
+            missIncomplete(sizeS, sinceS, copied.startS());
+            sinceS = copied.endS();
+        }
+        missIncomplete(sizeS, sinceS, span.untilS());
+        LOG.warn(
+                "Windows of {} from {} until {} are incomplete after a restore. The table missed lists those that the"
+                        + " schema has no totals of, and adjusted_totals leaves them out",
+                Durations.format(sizeS),
+                Instant.ofEpochSecond(span.sinceS()),
+                Instant.ofEpochSecond(span.untilS()));
+    }
+
+    private void missIncomplete(long sizeS, long sinceS, long untilS) {
+        if (sinceS < untilS) {
+            sql.update(
+                    "INSERT INTO missed VALUES (?, ?, ?, 'incomplete') ON CONFLICT DO NOTHING",
+                    sizeS,
+                    Instant.ofEpochSecond(sinceS),
+                    Instant.ofEpochSecond(untilS));
+        }
     }
 
     private void noteExpired(long sizeS, Instant expired) {

@@ -93,6 +93,7 @@ final class PostgresSink {
             new Takeover(api, connections.get(0), extent).finish(windows -> copier.copyOnly(windows, first.logTime()));
             Coverage coverage = new Coverage(connections.get(0), schema, extent.settings());
             coverage.hideDroppedSizes();
+            coverage.noteIncomplete(extent.history());
             Restating restating = follow ? null : Restating.now(api, Instant.MIN, Instant.MAX);
             for (ClusterFacts now = first; now.clusterId().equals(extent.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);

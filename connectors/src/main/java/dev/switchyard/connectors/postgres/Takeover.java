@@ -3,14 +3,12 @@ package dev.switchyard.connectors.postgres;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.core.backup.BackupRecord;
-import dev.switchyard.core.backup.Era;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,12 +41,14 @@ final class Takeover {
     private final ClusterApi api;
     private final Sql sql;
     private final BackupRecord.Start cluster;
+    private final Inheritance inheritance;
     private long checkedPosition;
 
     Takeover(ClusterApi api, Sql sql, BackupRecord.Start cluster) {
         this.api = api;
         this.sql = sql;
         this.cluster = cluster;
+        inheritance = new Inheritance(cluster.history(), cluster.settings());
     }
 
     /** @param copy stores windows of the cluster in the schema */
@@ -57,7 +57,7 @@ final class Takeover {
             List<Window> all = windows("windows");
             sql.commit();
             for (Window window : all) {
-                if (restoredBy(window) == null && !isIncomplete(window) && isDue()) {
+                if (!inheritance.isRestored(window) && !inheritance.isIncomplete(window) && isDue()) {
                     setAside("windows", window, "true");
                     setAside("totals", window, "true");
                     sql.commit();
@@ -92,7 +92,7 @@ final class Takeover {
      */
     private void takeBackWindows(Consumer<Set<Window>> copy) {
         Set<Window> restored = windows("superseded_windows").stream()
-                .filter(window -> restoredBy(window) != null)
+                .filter(inheritance::isRestored)
                 .collect(Collectors.toSet());
         sql.commit();
         if (!restored.isEmpty()) {
@@ -110,7 +110,7 @@ final class Takeover {
                 .formatted(checkedPosition, throughPosition, positions);
         List<Window> touched = windows("adjustments WHERE " + lost);
         for (Window window : touched) {
-            if (!isIncomplete(window) && isDue()) {
+            if (!inheritance.isIncomplete(window) && isDue()) {
                 setAside("adjustments", window, lost);
                 // A merged value may hold a backfill that has just left.
                 sql.update(
@@ -158,15 +158,5 @@ final class Takeover {
         return sql.query("SELECT DISTINCT " + Sql.WINDOW + " FROM " + from).stream()
                 .map(Sql::window)
                 .toList();
-    }
-
-    private boolean isIncomplete(Window window) {
-        Era era = restoredBy(window);
-        return window.startS() < (era == null ? cluster.history().newest() : era).completeFromS();
-    }
-
-    private @Nullable Era restoredBy(Window window) {
-        List<Era> eras = cluster.history().eras();
-        return Era.thatSealed(window, eras.subList(0, eras.size() - 1), cluster.settings());
     }
 }

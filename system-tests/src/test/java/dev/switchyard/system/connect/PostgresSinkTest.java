@@ -405,6 +405,42 @@ class PostgresSinkTest {
     }
 
     @Test
+    void anIncompleteWindowIsMissedUnlessTheOldClusterGaveItAndIsNeverItsAdjustmentsAlone(@TempDir Path dir)
+            throws IOException {
+        Path backup = dir.resolve("history.backup");
+        CLUSTER.done("backup", backup);
+        awaitSealed(CLUSTER, send(CLUSTER, "cut", 5));
+        sink(CLUSTER, "cut").exits(0);
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
+            Instant complete = Instant.parse(
+                    fresh.done("restore", backup).get("complete_from").asText());
+            Instant last = complete.minusSeconds(1);
+            awaitSealed(fresh, complete.plusSeconds(4));
+            Path late = Files.writeString(
+                    dir.resolve("late.jsonl"), Events.json("cut", "calls", 2, complete.plusSeconds(4), 20));
+            fresh.done("send", late, "--backfill");
+            sink(fresh, "cut").exits(0);
+            // As from a backfill into the last incomplete windows, which take one unless they end just at that time.
+            postgres.sql("""
+                    INSERT INTO cut.adjustments SELECT -window_s, window_s, to_timestamp(%d / window_s * window_s),
+                        reason, version, at, tenant, meter, 1, 100, 0, aggregate, dimensions
+                    FROM cut.adjustments WHERE tenant = 'cut'""".formatted(last.getEpochSecond()));
+            assertThat(postgres.sql("SELECT sum FROM cut.adjustments WHERE tenant = 'cut' ORDER BY 1"))
+                    .containsExactly("20", "20", "100", "100");
+            assertThat(inView("cut")).containsExactly("2 25", "4 25");
+
+            // As if an earlier restore, from an older backup, had lacked more.
+            postgres.sql("INSERT INTO cut.missed VALUES (2, '2020-01-01Z', 'infinity', 'incomplete')");
+            sink(fresh, "cut").exits(0);
+            assertThat(inView("cut")).containsExactly("2 25", "4 25");
+            assertThat(postgres.sql("SELECT window_s || ' ' || reason FROM cut.missed"
+                            + " WHERE tstzrange(since, until) @> '" + last + "'::timestamptz ORDER BY 1"))
+                    .containsExactly("2 incomplete", "4 incomplete");
+        }
+    }
+
+    @Test
     void aWindowThatReturnsAtASecondRestoreIsNoLongerSetAside(@TempDir Path dir) throws IOException {
         Path backup = dir.resolve("history.backup");
         send(CLUSTER, "back", 5);

@@ -1,0 +1,64 @@
+package dev.switchyard.connectors.postgres;
+
+import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.backup.History;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Which of a cluster's windows came from a backup, and which may have lost events with an earlier cluster. */
+record Inheritance(History history, Settings settings) {
+    /** The windows that start in {@code [sinceS, untilS)}. */
+    record Span(long sinceS, long untilS) {}
+
+    boolean isRestored(Window window) {
+        return restoredBy(window) != null;
+    }
+
+    boolean isIncomplete(Window window) {
+        Era era = restoredBy(window);
+        return window.startS() < (era == null ? history.newest() : era).completeFromS();
+    }
+
+    List<Span> incomplete(long sizeS) {
+        List<Span> spans = new ArrayList<>();
+        Long sinceS = null;
+        for (long startS : edgesS(sizeS)) {
+            boolean incomplete = isIncomplete(new Window(sizeS, startS));
+            if (incomplete && sinceS == null) {
+                sinceS = startS;
+            } else if (!incomplete && sinceS != null) {
+                spans.add(new Span(sinceS, startS));
+                sinceS = null;
+            }
+        }
+        return spans;
+    }
+
+    /** The starts of the only windows that can differ from the one before. A backup may be years of windows old. */
+    private SortedSet<Long> edgesS(long sizeS) {
+        long sealDelayS = Math.max(settings.latenessS(), settings.graceS());
+        List<Long> timesS = new ArrayList<>();
+        for (Era era : history.eras()) {
+            timesS.add(era.completeFromS() + sizeS - 1);
+            era.routing().epochs().forEach(epoch -> timesS.add(epoch.effectiveFromS() + sizeS - 1));
+            List<Long> ticksS = new ArrayList<>(era.committedS().values());
+            era.holds().values().forEach(held -> ticksS.addAll(held.values()));
+            ticksS.add(era.timeS());
+            ticksS.forEach(tickS -> timesS.add(Math.min(Math.max(tickS, 0), era.timeS()) - sealDelayS));
+        }
+        SortedSet<Long> edgesS = new TreeSet<>();
+        timesS.forEach(
+                timeS -> edgesS.add(Window.containing(sizeS, Math.max(timeS, 0)).startS()));
+        return edgesS;
+    }
+
+    private @Nullable Era restoredBy(Window window) {
+        List<Era> eras = history.eras();
+        return Era.thatSealed(window, eras.subList(0, eras.size() - 1), settings);
+    }
+}
