@@ -124,12 +124,24 @@ public final class ClusterApi {
 
     /** @param incomplete whether to take windows that may have lost events before a restore */
     public Usage usage(String tenant, long sizeS, Instant from, Instant to, boolean incomplete) {
-        String query = "?window=" + Durations.format(sizeS) + "&from=" + from + "&to=" + to
-                + (incomplete ? "&incomplete=true" : "");
         return readLarge(
-                "/v1/tenants/" + escape(tenant) + "/usage" + query,
+                usageQuery(tenant, sizeS, from, to, incomplete),
                 Duration.ZERO,
                 body -> Json.MAPPER.readValue(body, Usage.class));
+    }
+
+    /** The windows of {@link #usage} without their totals, which it never holds. */
+    public List<Usage.Part> usageStates(String tenant, long sizeS, Instant from, Instant to, boolean incomplete) {
+        return readLarge(usageQuery(tenant, sizeS, from, to, incomplete), Duration.ZERO, UsageParts::states);
+    }
+
+    /** The first windows of {@link #usage}. It stops early after the one that brings them to {@code enoughRows}. */
+    public List<Usage.Part> firstUsageWindows(
+            String tenant, long sizeS, Instant from, Instant to, boolean incomplete, long enoughRows) {
+        return readLarge(
+                usageQuery(tenant, sizeS, from, to, incomplete),
+                Duration.ZERO,
+                body -> UsageParts.first(body, enoughRows));
     }
 
     /** Waits up to {@code wait} if there are no changes after the position. */
@@ -175,6 +187,11 @@ public final class ClusterApi {
     public WindowState streamWindow(
             Window window, Map<String, String> filter, Duration wait, Supplier<Consumer<Row>> sinks) {
         return readLarge(windowQuery(window, filter, wait), wait, body -> parseWindow(body, sinks.get()));
+    }
+
+    private static String usageQuery(String tenant, long sizeS, Instant from, Instant to, boolean incomplete) {
+        return "/v1/tenants/" + escape(tenant) + "/usage?window=" + Durations.format(sizeS) + "&from=" + from + "&to="
+                + to + (incomplete ? "&incomplete=true" : "");
     }
 
     private static String windowQuery(Window window, Map<String, String> filter, Duration wait) {

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplete) {
     private static final String INCOMPLETE = "incomplete";
     private static final int WINDOWS_A_REQUEST = 5_000;
+    private static final int ROWS_A_REQUEST = 100_000;
     private static final Duration RECHECK = Duration.ofMillis(250);
     /** A window's state is the same for every tenant, so any name will do to ask for it. */
     private static final String ANY_TENANT = "-";
@@ -59,7 +61,9 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
     }
 
     void windowsOf(String tenant, Span span, Consumer<Usage.Part> consumer) {
-        span.parts(WINDOWS_A_REQUEST).forEach(part -> usage(tenant, part).forEach(consumer));
+        Function<Span, List<Usage.Part>> call = part ->
+                api.firstUsageWindows(tenant, part.sizeS(), part.from(), part.to(), allowIncomplete, ROWS_A_REQUEST);
+        span.parts(WINDOWS_A_REQUEST).forEach(part -> read(part, call, consumer));
     }
 
     static WindowState state(Usage.Part part) {
@@ -110,22 +114,38 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
         }
     }
 
-    /** A tenant's token may ask only under its own name, which also brings its rows. */
+    /** A tenant's token may ask only under its own name. */
     private List<Usage.Part> states(Span part) {
         try {
-            return usage(ANY_TENANT, part);
+            return states(ANY_TENANT, part);
         } catch (ApiException e) {
             if (e.status() != HttpURLConnection.HTTP_FORBIDDEN || onlyTenant == null) {
                 throw e;
             }
-            return usage(onlyTenant, part);
+            return states(onlyTenant, part);
         }
     }
 
-    /** A span with more adjustments than one call reads is read in halves. */
-    private List<Usage.Part> usage(String tenant, Span part) {
+    private List<Usage.Part> states(String tenant, Span span) {
+        List<Usage.Part> states = new ArrayList<>();
+        read(span, part -> api.usageStates(tenant, part.sizeS(), part.from(), part.to(), allowIncomplete), states::add);
+        return states;
+    }
+
+    /** A span with more adjustments or rows than one call reads is read in shorter ones. */
+    private static void read(Span span, Function<Span, List<Usage.Part>> call, Consumer<Usage.Part> consumer) {
+        long done = readSome(span, call, consumer);
+        if (done < span.windows()) {
+            Span rest = new Span(span.sizeS(), span.from().plusSeconds(done * span.sizeS()), span.to());
+            rest.parts((int) (done > 0 ? done : (span.windows() + 1) / 2)).forEach(part -> read(part, call, consumer));
+        }
+    }
+
+    /** Returns how many of the first windows it read: none if the span has too many adjustments. */
+    private static int readSome(Span part, Function<Span, List<Usage.Part>> call, Consumer<Usage.Part> consumer) {
+        List<Usage.Part> windows;
         try {
-            return usageAtOnce(tenant, part);
+            windows = call.apply(part);
         } catch (ApiException e) {
             String cause = String.valueOf(e.getMessage());
             if (e.status() == HttpURLConnection.HTTP_GONE && cause.contains("incomplete=true")) {
@@ -134,18 +154,15 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
             if (e.status() != HttpURLConnection.HTTP_BAD_REQUEST || part.windows() == 1) {
                 throw e;
             }
+            return 0;
         }
-        List<Usage.Part> windows = new ArrayList<>();
-        part.parts((int) (part.windows() + 1) / 2).forEach(half -> windows.addAll(usage(tenant, half)));
-        return windows;
-    }
-
-    private List<Usage.Part> usageAtOnce(String tenant, Span part) {
-        List<Usage.Part> windows = api.usage(tenant, part.sizeS(), part.from(), part.to(), allowIncomplete)
-                .windows();
-        if (windows.size() != part.windows()) {
+        long rows = windows.stream()
+                .mapToLong(each -> each.totals() == null ? 0 : each.totals().size())
+                .sum();
+        if (windows.size() > part.windows() || (windows.size() < part.windows() && rows < ROWS_A_REQUEST)) {
             throw Failure.unknown("the cluster listed " + windows.size() + " windows of " + part.windows());
         }
-        return windows;
+        windows.forEach(consumer);
+        return windows.size();
     }
 }

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -32,6 +33,8 @@ class ReadsTest {
                     List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort())), "token", null)),
             "acme",
             false);
+
+    private volatile String totals = "[]";
 
     ReadsTest() throws IOException {
         node.createContext("/", exchange -> reply(exchange, 403, "{}"));
@@ -59,6 +62,32 @@ class ReadsTest {
         assertThat(starts).containsExactly(0L, 60L, 120L, 180L, 240L);
     }
 
+    @Test
+    void noRowIsBuiltToLearnThatAWindowIsSealed() throws InterruptedException {
+        totals = "[{\"count\":\"no row can be made of this\"}]";
+
+        reads.await(List.of(SPAN), false, Duration.ZERO);
+
+        assertThat(windowsServed).hasValue(5);
+    }
+
+    @Test
+    void windowsWithManyRowsAreTakenOneAtATime() {
+        totals = "[" + String.join(",", Collections.nCopies(100_000, "{\"count\":1,\"sum\":1}")) + "]";
+        List<String> read = new ArrayList<>();
+
+        reads.windowsOf(
+                "acme",
+                new Span(60, Instant.EPOCH, Instant.ofEpochSecond(120)),
+                window -> read.add(
+                        window.start().getEpochSecond() + " " + window.totals().size()));
+
+        assertThat(read).containsExactly("0 100000", "60 100000");
+        assertThat(windowsServed)
+                .as("the second was left unread, and asked for again")
+                .hasValue(3);
+    }
+
     private void usage(HttpExchange exchange) throws IOException {
         String[] query = exchange.getRequestURI().getQuery().split("[=&]", -1);
         List<Instant> starts = Stream.iterate(
@@ -73,7 +102,9 @@ class ReadsTest {
                 exchange,
                 200,
                 starts.stream()
-                        .map("{\"start\":\"%s\",\"status\":\"final\",\"version\":1,\"sealed\":true}"::formatted)
+                        .map(start ->
+                                "{\"start\":\"%s\",\"status\":\"final\",\"version\":1,\"sealed\":true,\"totals\":%s}"
+                                        .formatted(start, totals))
                         .collect(Collectors.joining(",", "{\"sealed\":true,\"windows\":[", "]}")));
     }
 
