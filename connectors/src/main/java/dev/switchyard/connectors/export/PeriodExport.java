@@ -3,6 +3,7 @@ package dev.switchyard.connectors.export;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.Line;
+import dev.switchyard.connectors.SumOnDisk;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.SortedRows;

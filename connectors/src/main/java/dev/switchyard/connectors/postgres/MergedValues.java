@@ -4,11 +4,14 @@ import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Line;
+import dev.switchyard.connectors.SumOnDisk;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class MergedValues {
     private static final Logger LOG = LoggerFactory.getLogger(MergedValues.class);
     private static final int MAX_BUCKETS = 256;
+    /** Leaves room for a table that doubles, for sorting, and for the rows as objects. */
+    private static final long MOST_BYTES_IN_MEMORY = Runtime.getRuntime().maxMemory() / 128;
+
     private static final int UNSEALED = 409;
     private static final int GONE = 410;
     private static final int TOO_LARGE = 413;
@@ -99,26 +105,40 @@ final class MergedValues {
                 ? "tenant=" + ClusterApi.escape(tenants.get(0))
                 : "buckets=" + Partitioner.bucket(tenants.get(0)) + "-"
                         + Partitioner.bucket(tenants.get(tenants.size() - 1));
+        String path = ClusterApi.path(due.window) + "/adjusted-rows?" + query;
+        Set<String> wanted = Set.copyOf(tenants);
         try {
-            stage(Bytes.of(api.getBytes(ClusterApi.path(due.window) + "/adjusted-rows?" + query)), Set.copyOf(tenants));
-            sql.update(STORE, due.values());
-            sql.commit();
+            Bytes rows = Bytes.of(api.getBytes(path + "&most_bytes=" + MOST_BYTES_IN_MEMORY));
+            Row.merged(List.of(rows)).forEach(row -> stage(row, wanted));
         } catch (ApiException e) {
-            if (e.status() != TOO_LARGE || tenants.size() == 1) {
+            if (e.status() != TOO_LARGE) {
                 throw e;
             }
-            store(due, tenants.subList(0, tenants.size() / 2));
-            store(due, tenants.subList(tenants.size() / 2, tenants.size()));
+            if (tenants.size() > 1) {
+                store(due, tenants.subList(0, tenants.size() / 2));
+                store(due, tenants.subList(tenants.size() / 2, tenants.size()));
+                return;
+            }
+            stageFromDisk(path, wanted);
+        }
+        staging.finish();
+        sql.update(STORE, due.values());
+        sql.commit();
+    }
+
+    private void stageFromDisk(String path, Set<String> tenants) {
+        try (SumOnDisk sum = new SumOnDisk()) {
+            sum.add(api, path);
+            sum.fold(row -> stage(row, tenants));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    private void stage(Bytes rows, Set<String> tenants) {
-        for (Row row : Row.merged(List.of(rows))) {
-            boolean merges = row.aggregate() == Aggregate.LATEST || row.aggregate() == Aggregate.DISTINCT;
-            if (merges && tenants.contains(row.tenant())) {
-                staging.add("", Line.of(row));
-            }
+    private void stage(Row row, Set<String> tenants) {
+        boolean merges = row.aggregate() == Aggregate.LATEST || row.aggregate() == Aggregate.DISTINCT;
+        if (merges && tenants.contains(row.tenant())) {
+            staging.add("", Line.of(row));
         }
-        staging.finish();
     }
 }

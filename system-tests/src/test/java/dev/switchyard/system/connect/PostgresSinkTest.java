@@ -146,6 +146,39 @@ class PostgresSinkTest {
         assertThat(exported).containsExactlyInAnyOrderElementsOf(adjustedValues());
     }
 
+    @Test
+    void aBackfilledDistinctRowThatDoesNotFitTheHeapIsMerged(@TempDir Path dir) throws Exception {
+        int members = 200_000;
+        try (TestCluster own = TestCluster.of(3, SETTINGS).start()) {
+            own.done("patch", "v1", "--set", """
+                    meters=[{"name": "users", "type": "crowd", "value": "user", "aggregate": "distinct"}]""");
+            Instant time = Instant.now().plusSeconds(1);
+            awaitSealed(own, time);
+            String event = """
+                    {"specversion":"1.0","source":"s","id":"%d","subject":"crowd","type":"crowd","time":"%s","data":{"user":"u%1$0100d"}}""";
+            Path file = Files.write(
+                    dir.resolve("crowd.jsonl"),
+                    IntStream.range(0, members)
+                            .mapToObj(i -> event.formatted(i, time))
+                            .toList());
+            own.done("send", file, "--backfill");
+            TestCluster.await("all are adjustments", () -> own.api().logsBehindWithBackfills() == 0);
+
+            List<String> command = Children.javaCommand(
+                    List.of("-Xmx64m"), Switchyard.class.getName(), "sink", "postgres", "--once", "--schema=crowd");
+            command.addAll(List.of(
+                    "--window=2s",
+                    "--database",
+                    postgres.url(),
+                    "--dir",
+                    own.dir().toString()));
+            Process sink = CHILDREN.start(command, Map.of());
+            assertThat(sink.waitFor()).as(CHILDREN.output(sink)).isZero();
+        }
+
+        assertThat(postgres.sql("SELECT value FROM crowd.adjusted_totals")).containsExactly("" + members);
+    }
+
     /** A node that is cut off answers with its own old status, and its other reads go to other nodes. */
     private static void sinkThroughANodeWithAnOldStatus(String schema) throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

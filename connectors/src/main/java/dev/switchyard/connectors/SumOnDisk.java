@@ -1,4 +1,4 @@
-package dev.switchyard.connectors.export;
+package dev.switchyard.connectors;
 
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.rows.Row;
@@ -17,18 +17,18 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Adds up replies of stored rows in temporary files, for a tenant or a bucket whose rows do not fit the heap. */
-final class SumOnDisk implements AutoCloseable {
+public final class SumOnDisk implements AutoCloseable {
     /** Far more than any row takes. */
     private static final int SLICE_BYTES = 1 << 20;
 
-    private final Path folder = Files.createTempDirectory("switchyard-export");
+    private final Path folder = Files.createTempDirectory("switchyard-rows");
     private final DiskRowFiles files = new DiskRowFiles(folder.resolve("rows"), null, () -> 0);
     private final RowSorter sorter = new RowSorter(files);
 
-    SumOnDisk() throws IOException {}
+    public SumOnDisk() throws IOException {}
 
     /** The reply is saved first, since one that breaks off is asked for again. */
-    void add(ClusterApi api, String path) throws IOException {
+    public void add(ClusterApi api, String path) throws IOException {
         Path reply = folder.resolve("reply");
         api.download(path, reply);
         try (InputStream in = Files.newInputStream(reply)) {
@@ -47,7 +47,7 @@ final class SumOnDisk implements AutoCloseable {
     }
 
     /** In order, after the last reply. */
-    void fold(Consumer<Row> out) {
+    public void fold(Consumer<Row> out) {
         RowFolder rows = new RowFolder(out);
         sorter.pages().forEach(page -> {
             for (RowReader row = new RowReader(page.rows()); row.next(); ) {
