@@ -211,7 +211,7 @@ MISTAKES = {
         ("ControlState", "|| (upgraded && inUse(sha256))", ""),
     ],
     "an old guard's repair copies the rows of two builds of the base": [
-        ("RecomputeRules", "window -> !replayed &&", "window -> false &&"),
+        ("CopiedRowsRules", "window -> !replayed &&", "window -> false &&"),
     ],
     "a recompute drops what the owner has added since": [
         ("Replacements", "rows.takeAll(later);", "later.discard();"),

@@ -40,6 +40,7 @@ class PartlyRestoredTest {
         "IRRRIIOOO, stuck, 2s:0-12 6s:12-18",
         "IRIOOOOOO, '', 2s:0-6 6s:6-18",
         "IRRRRRRRR, stuck, 2s:0-6 6s:6-18",
+        "IRRRRRRRR, '', 18s:0-18",
         "IOOOOOOOO, '', 18s:0-18",
         "iiIIIIOOO, '', 2s:0-6 6s:6-18",
         "IIIIIIOOO, recomputed, 18s:0-18",
