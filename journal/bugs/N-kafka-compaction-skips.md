@@ -6,9 +6,9 @@ Found by the tester of clients and connectors, a model.
 
 **Cause.** A gap shows only at a partition's start.
 
-**Fix.** The source refuses to start on a compacted topic. `--accept-gap TOPIC@compaction` is for topics in which no two events share a key.
+**Fix.** The source stops at a compacted topic. The first fix read the setting only at a start; now it is read every 10 s too. `--accept-gap TOPIC@compaction` is for topics in which no two events share a key.
 
 **Still open.** A source without the right `DescribeConfigs` only warns, since [one with the rights of 0.3.0 must start](N-bookmarks-needed-new-rights.md).
-The setting is read only at a start. Stopping at holes in the offsets was ruled out, and not built: a consumer sees the same holes at every transaction's marker.
+Stopping at holes in the offsets was ruled out, and not built: a consumer sees the same holes at every transaction's marker.
 
-**Test.** `KafkaRecoveryTest.aCompactedTopicIsRefusedUntilThatIsAccepted`. `KafkaRightsTest` has the source without the right, and the test that is expected to fail.
+**Test.** `KafkaRecoveryTest.aCompactedTopicIsRefusedUntilThatIsAccepted` and `compactionThatIsTurnedOnLaterStopsTheSource`. `KafkaRightsTest` has the source without the right, and the test that is expected to fail.

@@ -49,6 +49,7 @@ public final class KafkaSource {
 
     private final KafkaSettings settings;
     private final Topics topics;
+    private final CompactionCheck compaction;
     private final Consumer<byte[], byte[]> consumer;
     private final PollLimit limit = new PollLimit();
     private final Offsets offsets;
@@ -61,9 +62,10 @@ public final class KafkaSource {
     /** While there are any, nothing more is read. What is in flight may be gone from Kafka too, so it settles first. */
     private List<Gap> gaps = List.of();
 
-    private KafkaSource(KafkaSettings settings, Topics topics, Deliveries deliveries) {
+    private KafkaSource(KafkaSettings settings, Topics topics, CompactionCheck compaction, Deliveries deliveries) {
         this.settings = settings;
         this.topics = topics;
+        this.compaction = compaction;
         consumer = new KafkaConsumer<>(settings.forConsumer(), limit.forKeys(), limit);
         this.deliveries = deliveries;
         offsets = new Offsets(consumer);
@@ -78,9 +80,11 @@ public final class KafkaSource {
         try (Admin admin = Admin.create(settings.forAdmin())) {
             Topics topics = new Topics(admin, settings);
             topics.prepare();
+            CompactionCheck compaction = new CompactionCheck(admin, settings);
+            compaction.run();
             new StartingOffsets(topics).bookmarkNewTopics();
             try (DeadLetters deadLetters = new DeadLetters(settings)) {
-                source = new KafkaSource(settings, topics, new Deliveries(sender::send, deadLetters));
+                source = new KafkaSource(settings, topics, compaction, new Deliveries(sender::send, deadLetters));
                 return source.consume(stop);
             }
         } catch (KafkaException | CompletionException e) {
@@ -129,6 +133,7 @@ public final class KafkaSource {
             Map<String, Uuid> ids = topics.ids(PATIENCE);
             offsets.commit(ids, PATIENCE);
             checkPlaces(ids);
+            compaction.runIfDue(PATIENCE);
             if (deliveries.hasWaited(PATIENCE)) {
                 topics.makeDeadLetters(); // If it was deleted, the producer waits for it for ever.
             }

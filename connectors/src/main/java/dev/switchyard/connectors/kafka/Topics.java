@@ -14,17 +14,13 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Looks at the topics that are read, and makes those that the source writes. */
 record Topics(Admin admin, KafkaSettings settings) {
-    private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
     /** A segment is compacted only once it is closed. */
     private static final Map<String, String> COMPACTED = Map.of(
             TopicConfig.CLEANUP_POLICY_CONFIG,
@@ -45,40 +41,8 @@ record Topics(Admin admin, KafkaSettings settings) {
             if (!existing.contains(topic)) {
                 throw Failure.refused("Kafka has no topic '" + topic + "' that this user may see");
             }
-            refuseCompaction(topic);
         }
         makeDeadLetters();
-    }
-
-    /** To a consumer, the holes that compaction leaves look like those of transactions, so only the setting can tell. */
-    private void refuseCompaction(String topic) {
-        String gap = topic + "@compaction";
-        if (!settings.acceptedGaps().contains(gap) && isCompacted(topic)) {
-            throw Failure.refused(("topic '%s' is compacted, so Kafka deletes unread records whose key comes again, and"
-                            + " may have done so. Set its cleanup.policy to delete, and check its events against their"
-                            + " origin. If no two events share a key, add --accept-gap %s")
-                    .formatted(topic, gap));
-        }
-    }
-
-    /** False if Kafka will not say. The right to read a topic does not include its settings. */
-    private boolean isCompacted(String topic) {
-        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        try {
-            return Replies.await(admin.describeConfigs(List.of(resource)).all()).values().stream()
-                    .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
-                    .anyMatch(policy -> policy != null
-                            && String.valueOf(policy.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT));
-        } catch (RetriableException e) {
-            throw e;
-        } catch (KafkaException e) {
-            LOG.warn(
-                    "Cannot check that {} is not compacted, which would lose events. Give the source the right"
-                            + " DescribeConfigs on it ({})",
-                    topic,
-                    KafkaSource.describe(e));
-            return false;
-        }
     }
 
     /** If it is missing. */

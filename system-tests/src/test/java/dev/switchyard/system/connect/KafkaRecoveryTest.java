@@ -12,10 +12,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -226,6 +229,25 @@ class KafkaRecoveryTest {
                 "it stops or reads",
                 () -> !source.isAlive() || !broker.committed("keyed").isEmpty());
         stop(source);
+    }
+
+    @Test
+    void compactionThatIsTurnedOnLaterStopsTheSource() throws Exception {
+        broker.createTopic("altered", 1, Map.of());
+        Process source = source("altered", "");
+        produce("altered", 0, 3);
+        TestCluster.await("every record is settled", () -> broker.settled("altered") == 3);
+
+        var compact = new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+        broker.admin()
+                .incrementalAlterConfigs(
+                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "altered"), List.of(compact)))
+                .all()
+                .get();
+
+        TestCluster.await("it stops", () -> !source.isAlive());
+        assertThat(CHILDREN.output(source)).contains("'altered' is compacted");
+        assertThat(source.waitFor()).isEqualTo(1);
     }
 
     @Test
