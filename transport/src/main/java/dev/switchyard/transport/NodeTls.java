@@ -61,7 +61,7 @@ public final class NodeTls {
         return new Newest(() -> loaded.mutualClient());
     }
 
-    /** When the certificate in use ends, or its authority's if that is sooner. */
+    /** When the certificate in use ends, or an intermediate or its authority's if that is sooner. */
     public Instant expires() {
         return loaded.expires();
     }
@@ -121,7 +121,10 @@ public final class NodeTls {
                     .map(authority -> authority.getNotAfter().toInstant())
                     .max(Comparator.naturalOrder())
                     .orElseThrow();
-            Instant ends = own.chain().get(0).getNotAfter().toInstant();
+            Instant ends = own.chain().stream()
+                    .map(link -> link.getNotAfter().toInstant())
+                    .min(Comparator.naturalOrder())
+                    .orElseThrow();
             Tls files = new Tls(folder);
             return new Loaded(
                     files.server(),

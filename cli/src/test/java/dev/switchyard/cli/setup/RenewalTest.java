@@ -157,6 +157,27 @@ class RenewalTest {
         NodeTls tls = new NodeTls(root.folderOf("a"), "10.0.0.1");
         Instant first = tls.expires();
 
+        issueThroughIntermediate(
+                root, Instant.now().plusSeconds(3), Instant.now().plus(Duration.ofDays(200)));
+        while (tls.expires().equals(first)) {
+            tls.refresh();
+            Thread.sleep(50);
+        }
+
+        assertThat(tls.expires()).isAfter(first);
+    }
+
+    @Test
+    void aChainEndsWithItsIntermediateIfThatIsSooner() throws Exception {
+        Certificates root = new Certificates(folder);
+        root.issue("a", List.of("10.0.0.1"), Duration.ofDays(1));
+        Instant ends = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 3600);
+        issueThroughIntermediate(root, Instant.now().minusSeconds(60), ends);
+
+        assertThat(new NodeTls(root.folderOf("a"), "10.0.0.1").expires()).isEqualTo(ends);
+    }
+
+    private void issueThroughIntermediate(Certificates root, Instant begins, Instant ends) throws Exception {
         Certificates middle = new Certificates(folder.resolve("middle"));
         middle.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
         X509CertificateHolder own = Certificates.read(middle.caFile(), X509CertificateHolder.class);
@@ -164,8 +185,8 @@ class RenewalTest {
                         Certificates.read(root.caFile(), X509CertificateHolder.class)
                                 .getSubject(),
                         BigInteger.ONE,
-                        Date.from(Instant.now().plusSeconds(3)),
-                        own.getNotAfter(),
+                        Date.from(begins),
+                        Date.from(ends),
                         own.getSubject(),
                         own.getSubjectPublicKeyInfo())
                 .copyAndAddExtension(Extension.basicConstraints, true, own);
@@ -180,12 +201,6 @@ class RenewalTest {
         }
         Files.writeString(
                 root.folderOf("a").resolve("node.pem"), Files.readString(middle.caFile()), StandardOpenOption.APPEND);
-        while (tls.expires().equals(first)) {
-            tls.refresh();
-            Thread.sleep(50);
-        }
-
-        assertThat(tls.expires()).isAfter(first);
     }
 
     private static void run(String... arguments) {
