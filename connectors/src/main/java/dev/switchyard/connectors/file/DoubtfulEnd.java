@@ -32,7 +32,7 @@ final class DoubtfulEnd {
         }
         // Without the first check, each of a long line of empty objects would search all the rest.
         int afterString = at(skip(start + 1, BLANKS)) == '"' ? afterQuote(end) : NONE;
-        return afterString != NONE && isRest(afterString, false);
+        return afterString != NONE && isRest(afterString, false) && !wholeEventFollows();
     }
 
     /** Whether more input could change what {@link #goesOn} has said. */
@@ -74,6 +74,17 @@ final class DoubtfulEnd {
         Members own = own();
         return !Collections.disjoint(names, joined ? own.leadingNames() : own.names())
                 || Members.areOfTwoEvents(names, own.names());
+    }
+
+    /** Then the next quote begins that event's first name, and ends no string. */
+    private boolean wholeEventFollows() {
+        int next = skip(end, BLANKS + ",[]");
+        if (at(next) != '{') {
+            return false;
+        }
+        Members following = Members.read(text, next + 1, text.length);
+        ranOut |= following.end() == Members.CUT;
+        return following.end() >= 0 && Members.areOfTwoEvents(following.names(), own().names());
     }
 
     private boolean mayEndEvent(int from) {

@@ -29,6 +29,24 @@ class DamagedEventsTest {
         IntStream.range(8, 400).forEach(DamagedEventsTest::check);
     }
 
+    @Test
+    void aSoundEventIsSentWhateverTheFirstNameOfTheNext() {
+        Random random = new Random(1);
+        for (String name : List.of("", " ", ", ", "}")) {
+            for (String value : List.of(":", "}", "x")) {
+                String next = "{\"%s\": \"%s\", ".formatted(name, value)
+                        + event(1, random).substring(1);
+                List<String> events = List.of(event(0, random), next);
+                String input = "[" + String.join(pick(random, ",", ", ", "]["), events) + "]\n";
+
+                List<Piece> pieces = split(input, random);
+
+                assertThat(pieces).as(input).allMatch(DamagedEventsTest::isSent);
+                assertThat(pieces).map(DamagedEventsTest::text).isEqualTo(events);
+            }
+        }
+    }
+
     private static void check(int seed) {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         List<String> events =
