@@ -6,7 +6,7 @@
 
 **Cause.** A takeover took only adjustments out of `superseded_*`.
 
-**Fix.** Before it warns, a takeover copies the restored windows that are set aside, and deletes each old copy whose rows are all back. A copy that was not sealed may have fewer events.
+**Fix.** Before it warns, a takeover copies the restored windows that are set aside, and deletes each old copy whose rows are all back.
 
 **Other ways.** Deleting every copy of a window that the backup has sealed could destroy the only one: a backup of the mistaken cluster has that window too, but empty.
 

@@ -19,6 +19,17 @@ record Inheritance(History history, Settings settings) {
         return restoredBy(window) != null;
     }
 
+    /**
+     * Whether a copy of the window outlasts a takeover. Only an era that both clusters share is sure to have sealed the same
+     * totals. For an incomplete window, or a restored one that has expired, the cluster has no others.
+     */
+    boolean keepsCopy(Window window, int sharedEras) {
+        Era era = restoredBy(window);
+        boolean expired = window.startS() < history.keptFromS().getOrDefault(window.sizeS(), Long.MIN_VALUE);
+        return isIncomplete(window)
+                || (era != null && (expired || history.eras().indexOf(era) < sharedEras));
+    }
+
     boolean isIncomplete(Window window) {
         Era era = restoredBy(window);
         return window.startS() < (era == null ? history.newest() : era).completeFromS();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * storing anything twice changes nothing.
  */
 final class Schema {
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
     /** Key of the advisory lock under which sinks that start together make the tables once. */
     private static final long SETUP_LOCK = 0x5377697463687961L;
 
@@ -48,12 +48,16 @@ final class Schema {
         String owner = feed("cluster");
         long foundedS = Long.parseLong(feed("founded_s"));
         boolean own = owner.equals(cluster) && (foundedS == 0 || foundedS == history.foundedS());
+        int ownersEra = history.eras().stream()
+                .map(era -> owner.equals(era.clusterId())
+                        && (foundedS == 0 || era.foundedS() == 0 || foundedS == era.foundedS()))
+                .toList()
+                .indexOf(true);
         // A second founding from the owner's charter may have been restored from the backup that the first one was.
-        boolean restoredFromOwner = history.eras().stream()
-                .anyMatch(era -> era.clusterId() != null
-                        && (owner.equals(era.clusterId())
-                                ? foundedS == 0 || era.foundedS() == 0 || foundedS == era.foundedS()
-                                : owner.equals(cluster)));
+        boolean restoredFromOwner = ownersEra >= 0
+                || (owner.equals(cluster)
+                        && history.eras().stream()
+                                .anyMatch(era -> era.clusterId() != null && !owner.equals(era.clusterId())));
         if (!own && !restoredFromOwner) {
             throw Failure.refused("schema " + sql.quotedSchema()
                     + " holds the totals of another cluster or founding, and this one was not"
@@ -61,7 +65,11 @@ final class Schema {
         }
         if (!own) {
             // Its backup may hold what an earlier takeover set aside.
-            sql.update("UPDATE feed SET position = 0, adjustment_position = 0 WHERE cluster = ?", owner);
+            sql.update(
+                    "UPDATE feed SET position = 0, adjustment_position = 0,"
+                            + " shared_eras = least(?, CASE WHEN taking_over THEN shared_eras END) WHERE cluster = ?",
+                    Math.max(ownersEra, 0) + 1,
+                    owner);
         }
         if (!own || foundedS == 0) {
             sql.update(

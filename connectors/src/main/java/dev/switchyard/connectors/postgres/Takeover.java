@@ -19,20 +19,19 @@ import org.slf4j.LoggerFactory;
  */
 final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
-    /** A copy goes only if each of its rows is back. One that was not sealed may have grown since. */
+    /** A copy goes only if each of its rows is back. A row with more events is no proof: they may be other ones. */
     private static final String FORGET_RETURNED = """
             WITH returned AS (
                 SELECT replaced_by, window_s, window_start FROM (
-                    SELECT replaced_by, window_s, window_start, bool_or(old.sealed) AS sealed
-                    FROM superseded_windows AS old JOIN windows USING (window_s, window_start)
+                    SELECT replaced_by, window_s, window_start
+                    FROM superseded_windows JOIN windows USING (window_s, window_start)
                     WHERE window_s = ? AND window_start = ? GROUP BY 1, 2, 3) AS aside
                 WHERE NOT EXISTS (
                     SELECT FROM superseded_totals AS old
                     LEFT JOIN totals AS new USING (window_s, window_start, tenant, meter_sha256)
                     WHERE (replaced_by, window_s, window_start) = (aside.replaced_by, aside.window_s, aside.window_start)
                     AND (new.count, new.sum, new.without_value, new.value)
-                        IS DISTINCT FROM (old.count, old.sum, old.without_value, old.value)
-                    AND (aside.sealed OR coalesce(new.count, 0) <= old.count))
+                        IS DISTINCT FROM (old.count, old.sum, old.without_value, old.value))
             ), gone AS (
                 DELETE FROM superseded_totals WHERE (replaced_by, window_s, window_start) IN (TABLE returned)
             )
@@ -55,9 +54,11 @@ final class Takeover {
     void finish(Consumer<Set<Window>> copy) {
         if (isDue()) {
             List<Window> all = windows("windows");
+            int sharedEras =
+                    Integer.parseInt(sql.query("SELECT shared_eras FROM feed").get(0));
             sql.commit();
             for (Window window : all) {
-                if (!inheritance.isRestored(window) && !inheritance.isIncomplete(window) && isDue()) {
+                if (!inheritance.keepsCopy(window, sharedEras) && isDue()) {
                     setAside("windows", window, "true");
                     setAside("totals", window, "true");
                     sql.commit();

@@ -491,23 +491,29 @@ class PostgresSinkTest {
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
             fresh.done("restore", backup);
             sink(fresh, "back").exits(0);
-            // The large windows were set aside before they had sealed, with fewer events.
-            postgres.sql(setAside + """
-                    UPDATE back.superseded_windows SET sealed = false WHERE window_s = 4;
-                    UPDATE back.superseded_totals SET count = count - 1 WHERE window_s = 4""");
+            // The large windows were set aside before they had sealed.
+            postgres.sql(setAside + "UPDATE back.superseded_windows SET sealed = false WHERE window_s = 4");
             sink(fresh, "back").exits(0);
             assertThat(postgres.sql("SELECT window_s FROM back.superseded_windows"))
                     .isEmpty();
             assertThat(postgres.sql("SELECT sum FROM back.superseded_totals")).isEmpty();
 
-            // The cluster has this window, but not these totals, which may be the only copy.
-            postgres.sql(setAside
-                    + "UPDATE back.superseded_totals SET sum = 71 WHERE tenant = 'back' AND sum = 70 AND window_s = 2");
+            // The cluster has these windows, but not these totals, which may be the only copy. More events may be other
+            // ones.
+            postgres.sql(setAside + """
+                    UPDATE back.superseded_totals SET sum = 71 WHERE tenant = 'back' AND sum = 70 AND window_s = 2;
+                    UPDATE back.superseded_windows SET sealed = false WHERE window_s = 4;
+                    UPDATE back.superseded_totals SET count = count - 1, sum = 500
+                    WHERE tenant = 'back' AND sum >= 70 AND window_s = 4""");
             sink(fresh, "back").exits(0);
         }
 
-        assertThat(postgres.sql("SELECT window_s FROM back.superseded_windows")).containsExactly("2");
-        assertThat(postgres.sql("SELECT sum FROM back.superseded_totals")).containsExactly("71");
+        assertThat(postgres.sql("SELECT window_s FROM back.superseded_windows ORDER BY 1"))
+                .containsExactly("2", "4");
+        assertThat(
+                        postgres.sql(
+                                "SELECT sum FROM back.superseded_totals WHERE tenant = 'back' AND (window_s, sum) <> (4, 5) ORDER BY 1"))
+                .containsExactly("71", "500");
         assertThat(inView("back")).containsExactly("2 75", "4 75");
     }
 

@@ -1,0 +1,62 @@
+package dev.switchyard.system.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.system.TestCluster;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A sink that meets a cluster two restores after its own. */
+@Tag("long")
+class SinkTakeoverTest {
+    private static final Settings SETTINGS = Settings.of(List.of(2L), 8, 1, 1, 3);
+
+    @RegisterExtension
+    static final Children CHILDREN = new Children();
+
+    @TempDir
+    private Path folder;
+
+    @Test
+    void aWindowThatAClusterInBetweenSealedEmptyIsSetAside() throws Exception {
+        try (Postgres postgres = new Postgres(CHILDREN)) {
+            try (TestCluster first = TestCluster.of(3, SETTINGS).start()) {
+                Events.send(first, Events.json("t", "calls", 1, Instant.now(), 5));
+                backUpAll(first, "older");
+                Events.send(first, Events.json("t", "calls", 2, Instant.now(), 70));
+                backUpAll(first, "newer");
+                sink(first, postgres);
+            }
+            try (TestCluster second = TestCluster.awaitingRestore(SETTINGS).start()) {
+                second.done("restore", folder.resolve("older"), "--nothing-lost");
+                backUpAll(second, "second");
+            }
+            try (TestCluster third = TestCluster.awaitingRestore(SETTINGS).start()) {
+                third.done("restore", folder.resolve("second"), "--nothing-lost");
+                sink(third, postgres);
+            }
+
+            assertThat(postgres.sql("SELECT sum FROM s.adjusted_totals")).containsExactly("5");
+            assertThat(postgres.sql("SELECT sum FROM s.superseded_totals")).containsExactly("70");
+        }
+    }
+
+    private void backUpAll(TestCluster cluster, String name) {
+        TestCluster.await(
+                "the backup holds every event",
+                () -> cluster.done("backup", folder.resolve(name))
+                                .get("unsealed")
+                                .asInt()
+                        == 0);
+    }
+
+    private static void sink(TestCluster cluster, Postgres postgres) {
+        cluster.done("sink", "postgres", "--once", "--database", postgres.url(), "--schema", "s");
+    }
+}
