@@ -12,4 +12,4 @@ Found by the tester of clients and connectors, a model.
 those names after its `data`. It reads as the rest of an event with a stray `}`, as the manual says. Of 192 cuts of an event with sorted names, 10 did so.
 A narrower rule is possible, and was not tried: the event is listed by its line, while a mistake would bill half of one.
 
-**Test.** `EventFileTest.anotherLineOrElementNeverSpoilsAnEvent` has lines of this kind.
+**Test.** `EventFileTest.anotherLineOrElementNeverSpoilsAnEvent` has lines of this kind. `aLineWithOnlyItsLastMembersStillCostsTheEventBeforeIt` is expected to fail.

@@ -3,6 +3,7 @@ package dev.switchyard.connectors.file;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.protocol.Bytes;
 import java.io.ByteArrayInputStream;
@@ -166,6 +167,17 @@ class EventFileTest {
         assertThat(split(EVENT + "\n\"id\":\"2\"}")).startsWith("1 " + EVENT);
         assertThat(split("[" + EVENT + ",\"text\"]")).startsWith("1 " + EVENT);
         assertThat(split("{\n\"id\":1\n},\n\"id\":2\n}")).startsWith("1 {\n\"id\":1\n}");
+    }
+
+    /** A known issue. The build fails once it is mended: then assert the event, and take it out of the README. */
+    @Test
+    void aLineWithOnlyItsLastMembersStillCostsTheEventBeforeIt() throws IOException {
+        String sound = "{\"data\":{\"value\":1},\"id\":\"1\",\"specversion\":\"1.0\",\"type\":\"m\"}";
+        assertThat(split("[" + sound + ",\n" + sound + "]")).startsWith("1 " + sound);
+
+        List<String> pieces = split("[" + sound + ",\n\"type\":\"m\"}]");
+
+        assertThatThrownBy(() -> assertThat(pieces).startsWith("1 " + sound)).hasMessageContaining("a } too many");
     }
 
     @Test
