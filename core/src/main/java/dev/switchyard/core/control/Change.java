@@ -83,8 +83,13 @@ public sealed interface Change {
     /** The guard's rollback. */
     record Abort(long revision, String reason) implements Change {}
 
-    /** A guarded window differs from the base's. */
-    record Repair(long revision, GuardTerms guard, String reason, Map<String, Long> sealedS) implements Change {}
+    /**
+     * A guarded window differs from the base's.
+     *
+     * @param holdsCopies false in older entries, which left windows with copies of the candidate's own rows free to seal
+     */
+    record Repair(long revision, GuardTerms guard, String reason, Map<String, Long> sealedS, boolean holdsCopies)
+            implements Change {}
 
     /**
      * A version's recomputed rows have caught up.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a guard's windows the base's rows while the candidate keeps its own build, and keeps those rows one build's. */
 final class CopiedRowsRules {
@@ -32,7 +33,11 @@ final class CopiedRowsRules {
 
     /** At once, since the base's new build may add to those windows before the leader next looks. */
     void holdCopiesOf(String base, Change.Order order) {
-        Map<String, Long> sealedS = order.sealedS();
+        holdCopiesOf(base, order.sealedS(), order.held());
+    }
+
+    /** @param unfinished as {@link Change.Order#held} */
+    void holdCopiesOf(String base, @Nullable Map<String, Long> sealedS, @Nullable List<String> unfinished) {
         for (GuardTerms terms : recomputes().activeGuards(sealedS == null ? Map.of() : sealedS)) {
             LedgerOrder last = recomputes().lastOrder(terms.candidate());
             if (!terms.base().equals(base)
@@ -54,7 +59,7 @@ final class CopiedRowsRules {
             // A repair from this base begins again for all of its guards. One from another base cannot take these in.
             boolean ended = !held
                     && (sealedS.getOrDefault(terms.candidate(), 0L) > last.atS()
-                            || (order.held() != null && !order.held().contains(terms.candidate())));
+                            || (unfinished != null && !unfinished.contains(terms.candidate())));
             Refusal.unless(
                     ended || base.equals(last.like()),
                     "%s's windows are taking %s's rows, and must then take %s's; try again once that is done"

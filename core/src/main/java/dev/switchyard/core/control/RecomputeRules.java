@@ -5,6 +5,7 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -62,15 +63,19 @@ final class RecomputeRules {
         }
         Scope scope = checkedScope(version, ramp.from(), order);
         Outcome reply = ramps.rollback(reason);
-        hold(version, versions.adopt(version, ramp.from()).id(), ramp.from(), scope, 0);
+        Build before = state.config.builds().get(version);
+        Build build = versions.adopt(version, ramp.from());
+        if (order.held() != null && !build.equals(before)) {
+            copies().holdCopiesOf(version, order);
+        }
+        hold(version, build.id(), ramp.from(), scope, 0);
         return recomputing(reply, version);
     }
 
     /** The guard has found a difference. It cannot be refused, and repairs what it can if the log is short. */
     void repair(Change.Repair repair) {
         GuardTerms terms = repair.guard();
-        Ramp ramp = state.config.ramp();
-        if (ramp != null && ramp.guard() == terms.number() && !ramp.undone()) {
+        if (Recomputes.guardsPresentRamp(terms, state.config)) {
             new RampRules(state, actor).rollback(repair.reason());
         } else {
             state.note(actor, "repair", repair.reason(), null);
@@ -79,7 +84,12 @@ final class RecomputeRules {
                 return;
             }
         }
+        Build before = state.config.builds().get(terms.candidate());
         Build build = new VersionRules(state, actor).adopt(terms.candidate(), terms.base());
+        if (repair.holdsCopies() && !build.equals(before)) {
+            // The leader has waited for each recompute that is in the way.
+            copies().holdCopiesOf(terms.candidate(), repair.sealedS(), List.of());
+        }
         Scope scope = scope(terms.candidate(), terms.base(), repair.sealedS(), state.logKeptAfterS());
         hold(terms.candidate(), build.id(), terms.base(), scope, 0);
     }

@@ -13,6 +13,7 @@ import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -125,15 +126,26 @@ public record Recomputes(Timeline timeline, Settings settings) {
         JobVersion base = config.version(terms.base());
         Build newest = base == null ? null : Objects.requireNonNullElse(base.trial(), base.build());
         return newest != null
-                && epochsAfter(terms.number()).stream()
-                        .flatMap(epoch -> Stream.ofNullable(epoch.order()))
-                        // Any other hold may be given up, and then the copies are still there.
-                        .filter(order -> order.repairsOnly() || order.kind() == LedgerOrder.Kind.REPLACE)
-                        .filter(order -> order.follows(terms))
-                        .reduce((older, newer) -> newer)
-                        .filter(hold ->
-                                hold.repairsOnly() && !hold.credited().build().equals(newest.id()))
+                && lastCopying(terms)
+                        .filter(order -> !order.credited().build().equals(newest.id()))
                         .isPresent();
+    }
+
+    /** The guard's last repair, if it only copied rows. */
+    public Optional<LedgerOrder> lastCopying(GuardTerms terms) {
+        return epochsAfter(terms.number()).stream()
+                .flatMap(epoch -> Stream.ofNullable(epoch.order()))
+                // Any other hold may be given up, and then the copies are still there.
+                .filter(order -> order.repairsOnly() || order.kind() == LedgerOrder.Kind.REPLACE)
+                .filter(order -> order.follows(terms))
+                .reduce((older, newer) -> newer)
+                .filter(LedgerOrder::repairsOnly);
+    }
+
+    /** Whether the guard's ramp is the last one, and is not rolled back. */
+    public static boolean guardsPresentRamp(GuardTerms terms, Config config) {
+        Ramp ramp = config.ramp();
+        return ramp != null && ramp.guard() == terms.number() && !ramp.undone();
     }
 
     boolean isGuardedBy(GuardTerms terms, Window window) {

@@ -3,6 +3,7 @@ package dev.switchyard.core.control.leader;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.GuardedLog;
+import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
@@ -67,7 +68,8 @@ final class RepairDriver {
                         terms,
                         "%s has been patched since %s's windows took its rows"
                                 .formatted(terms.base(), terms.candidate()),
-                        ledger.sealing().sealedOf(terms.candidate())));
+                        ledger.sealing().sealedOf(terms.candidate()),
+                        true));
     }
 
     /** No node has seen more windows sealed than the hold lets seal, so none has trimmed what the rest need. */
@@ -86,11 +88,34 @@ final class RepairDriver {
         return known.activeGuards(ledger.sealing().sealedS()).stream()
                 .filter(terms -> terms.number() == breach.guard() && isNews(breach, terms.candidate(), known, ledger))
                 .findAny()
-                .map(terms -> new Change.Repair(
-                        state.config.revision(),
-                        terms,
-                        Guard.describe(breach.comparison(), terms.candidate(), terms.base()),
-                        ledger.sealing().sealedOf(terms.candidate())));
+                .flatMap(terms -> repair(
+                        terms, Guard.describe(breach.comparison(), terms.candidate(), terms.base()), known, ledger));
+    }
+
+    /** If the repair must wait, the rollback does not. The windows that differ do not seal meanwhile. */
+    private Optional<Change> repair(GuardTerms terms, String reason, Recomputes known, LedgerSummary ledger) {
+        long revision = state.config.revision();
+        boolean waits = known.activeGuards(ledger.sealing().sealedOf(terms.candidate())).stream()
+                .anyMatch(other -> other.base().equals(terms.candidate()) && cannotHoldCopies(other, known, ledger));
+        if (!waits) {
+            return Optional.of(
+                    new Change.Repair(revision, terms, reason, ledger.sealing().sealedOf(terms.candidate()), true));
+        }
+        return Recomputes.guardsPresentRamp(terms, state.config)
+                ? Optional.of(new Change.Abort(revision, reason))
+                : Optional.empty();
+    }
+
+    /** Whether the guard's windows have copies of its base's rows, and a patch of that base would be refused for them. */
+    private boolean cannotHoldCopies(GuardTerms terms, Recomputes known, LedgerSummary ledger) {
+        LedgerOrder last = known.lastOrder(terms.candidate());
+        JobVersion candidate = state.config.version(terms.candidate());
+        return last != null
+                && known.lastCopying(terms).isPresent()
+                && known.isUnderWay(terms.candidate(), ledger.epoch(), ledger.sealing())
+                && (last.repairsOnly()
+                        ? !terms.base().equals(last.like())
+                        : candidate != null && candidate.trial() != null);
     }
 
     /** Any recompute leads to a fresh comparison, so only a difference found after the last one counts. */

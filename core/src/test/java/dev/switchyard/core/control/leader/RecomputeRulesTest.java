@@ -75,7 +75,7 @@ class RecomputeRulesTest {
         rig.runUntil(() -> rig.ramp().percent() == 50);
         GuardTerms guard = known().guards().get(0);
         Map<String, Long> sealedS = Map.of("v1", rig.state.timeS(), "v2", rig.state.timeS());
-        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS));
+        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS, true));
         rig.run(2);
 
         assertThat(known().lastOrder("v2").reach().sparesBackfills()).isTrue();
@@ -136,7 +136,7 @@ class RecomputeRulesTest {
 
     private void beginRepair(GuardTerms guard) {
         Map<String, Long> sealedS = Map.of("v1", rig.state.timeS(), "v2", rig.state.timeS());
-        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS));
+        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS, true));
         assertThat(known().hold("v2").repairsOnly()).isTrue();
     }
 
@@ -201,6 +201,46 @@ class RecomputeRulesTest {
         rig.run(1);
 
         rig.done(patch("10", recompute));
+    }
+
+    @Test
+    void aRollbackThatGivesABaseANewBuildHoldsTheCopiesOfItsRowsOrIsRefused() {
+        copyRowsOfTheFirstOfTwoBases();
+        rig.done(new Command.Patch("v3", null, Map.of("scale", "5"), null));
+        rig.done(Command.RampSet.of("v1", 10, Command.By.BUCKETS));
+        rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS() - 20);
+        beginRepair(known().guards().get(1));
+
+        assertThat(rig.refused(new Command.Rollback(true))).contains("v2's windows are taking v3's rows");
+        rig.done(new Command.Rollback());
+        rig.frozenAtS.clear();
+        rig.runUntil(() -> known().hold("v2") == null);
+        rig.run(2);
+        rig.send(new Command.Rollback(true));
+        assertThat(known().hold("v2").like()).isEqualTo("v1");
+    }
+
+    @Test
+    void aGuardRollsBackAtOnceButGivesABaseANewBuildOnlyOnceTheCopiesOfItsRowsCanBeHeld() {
+        copyRowsOfTheFirstOfTwoBases();
+        rig.done(new Command.Patch("v3", null, Map.of("scale", "5"), null));
+        rig.done(Command.RampStart.of("v1", List.of(50.0, 100.0), 600, false));
+        long unsealedS = rig.state.timeS() - 20;
+        rig.runUntil(() -> rig.ramp().percent() == 50);
+        rig.runUntil(() -> rig.state.timeS() % 60 == 0);
+        rig.frozenAtS.put(Lane.owner("v2"), unsealedS);
+        beginRepair(known().guards().get(1));
+
+        rig.differingShare = 0.9;
+        rig.run(5);
+        assertThat(rig.ramp().phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(rig.state.config().builds().get("v1").settings()).isEmpty();
+
+        rig.state.apply(new Change.Replace(rig.state.config().revision(), "v2", Map.of(), null));
+        assertThat(known().hold("v2")).isNull();
+        rig.runUntil(() -> known().lastOrder("v1") != null);
+        assertThat(rig.state.config().builds().get("v1").settings()).containsEntry("scale", "5");
+        assertThat(known().hold("v2").like()).isEqualTo("v1");
     }
 
     @Test
