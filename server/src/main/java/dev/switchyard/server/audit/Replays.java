@@ -33,7 +33,7 @@ final class Replays {
     private static final Duration PATIENCE = Duration.ofMinutes(20);
     private static final Duration BACKFILL_PATIENCE = Duration.ofSeconds(30);
 
-    private record Preparation(int partition, long fromS) {}
+    private record Preparation(int partition, long fromS, boolean passesHeld) {}
 
     private final GroupCaller caller;
     private final Executor pool;
@@ -67,8 +67,9 @@ final class Replays {
         requireLeading(partitions, order.partition);
         return partitions
                 .requireLogFrom(order.partition, order.fromS)
-                .thenCompose(held -> partitions
-                        .whenRecorded(order.partition)
+                .thenCompose(held -> (order.passesHeld
+                                ? partitions.whenPassed(order.partition)
+                                : partitions.whenRecorded(order.partition))
                         .orTimeout(BACKFILL_PATIENCE.toSeconds(), TimeUnit.SECONDS)
                         .handle((recorded, timeout) -> {
                             if (timeout != null) {
@@ -109,9 +110,14 @@ final class Replays {
         }
     }
 
-    /** Waits for the backfills so far to be recorded. Fails unless the log holds every event from that time on. */
-    CompletableFuture<Bytes> prepare(int partition, long fromS) {
-        return call(partition, PREPARE, BACKFILL_PATIENCE.multipliedBy(3), new Preparation(partition, fromS));
+    /**
+     * Waits for the backfills so far to be recorded. Fails unless the log holds every event from that time on.
+     *
+     * @param passesHeld whether it leaves out the buckets that are held at an event on which the job fails
+     */
+    CompletableFuture<Bytes> prepare(int partition, long fromS, boolean passesHeld) {
+        return call(
+                partition, PREPARE, BACKFILL_PATIENCE.multipliedBy(3), new Preparation(partition, fromS, passesHeld));
     }
 
     private static Bytes request(Object order) {

@@ -265,10 +265,11 @@ final class Restatement {
         return failure instanceof Problem problem ? problem : new Problem(503, String.valueOf(failure.getMessage()));
     }
 
+    /** Mending waits for no held bucket: a replay leaves out its unrecorded events, and no replaced build can record them. */
     private void check() {
         RemoteAdjustments.Cut cut = cut();
         IntStream.range(0, cut.cursors().size())
-                .mapToObj(partition -> node.replays.prepare(partition, whole.startS()))
+                .mapToObj(partition -> node.replays.prepare(partition, whole.startS(), !marksSpan))
                 .toList()
                 .forEach(CompletableFuture::join);
         recount.requireSealed(whole);

@@ -203,7 +203,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                         : CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED)))
                 .thenCompose(verdicts -> IntStream.range(0, verdicts.codes().length)
                                 .anyMatch(event -> verdicts.get(event) == Verdict.ADJUSTED)
-                        ? whenBackfills(partition, BackfillFeeder::whenPassed)
+                        ? whenPassed(partition)
                                 .completeOnTimeout(null, RECORDING_WAIT_MS, TimeUnit.MILLISECONDS)
                                 .thenApply(recorded -> verdicts)
                         : CompletableFuture.completedFuture(verdicts));
@@ -268,6 +268,11 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     /** With a bucket, only that one's backfills count. */
     public CompletableFuture<Void> whenRecorded(int partition, OptionalInt bucket) {
         return whenBackfills(partition, (feeder, recorded) -> feeder.whenRecorded(bucket, recorded));
+    }
+
+    /** As {@link #whenRecorded(int)}, for all the buckets that are not held. */
+    public CompletableFuture<Void> whenPassed(int partition) {
+        return whenBackfills(partition, BackfillFeeder::whenPassed);
     }
 
     private CompletableFuture<Void> whenBackfills(
