@@ -8,7 +8,7 @@
 
 **Fix.** A read names its bucket. If the backfills are not recorded within 300 ms, the leader reads the waiting entries, and lets the read go on if none has that bucket. `export --tenant` asks in the same way.
 
-A failing step is halved down to one event. The ledger then holds that event's bucket back, with a cursor of its own, and the others go on. The held bucket is tried again in steps of its own, and joins
+A failing step is halved down to one event, unless the worker names it. The ledger then holds that event's bucket back, with a cursor of its own, and the others go on. The held bucket is tried again in steps of its own, and joins
 the others once it has caught up. Each step names its buckets, and the ledger takes it only if they stand where it begins, so a stale leader's step cannot count twice. A replay counts each event by its bucket's cursor.
 The log is kept from the oldest cursor on. Entries with no such list are about all buckets, so old logs do what they did.
 

@@ -23,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -52,8 +53,12 @@ public final class Backfiller {
 
         void read(long index, Consumer<Bytes> entry, Runnable failed);
 
-        /** It may stop, and give the chunks so far, once their {@link Commit#bytes} are over the run's limit. */
-        void compute(BackfillRun run, Consumer<List<Commit>> chunks, Runnable failed);
+        /**
+         * It may stop, and give the chunks so far, once their {@link Commit#bytes} are over the run's limit.
+         *
+         * @param failed gets the bucket of the event on which the job failed, if that is known
+         */
+        void compute(BackfillRun run, Consumer<List<Commit>> chunks, Consumer<OptionalInt> failed);
 
         /**
          * The window's adjusted totals so far, for the tenants and meters of those rows. Any that it leaves out count
@@ -225,15 +230,18 @@ public final class Backfiller {
                         compute(step, parts, share, Math.max(mostBytes, bytes));
                     }
                 },
-                () -> uncomputed(step, share));
+                bucket -> uncomputed(
+                        share, share.events == 1 && !share.turn.isHeld() ? OptionalInt.of(step.bucket()) : bucket));
     }
 
-    private void uncomputed(BackfillStep step, Share share) {
+    /** It holds the bucket as soon as that is known, since each try takes long if the job hangs. */
+    private void uncomputed(Share share, OptionalInt bucket) {
         share.turn.pace.halve(share.events); // The job may be too slow for so many.
-        if (share.events == 1
+        if (bucket.isPresent()
+                && !standing.cursor().held().containsKey(bucket.getAsInt())
                 && !share.turn.isHeld()
                 && standing.cursor().held().size() < MOST_HELD) {
-            offer(share.turn, basis(share, BackfillTrack.hold(step.bucket()), Map.of()), List.of(), Bytes.EMPTY);
+            offer(share.turn, basis(share, BackfillTrack.hold(bucket.getAsInt()), Map.of()), List.of(), Bytes.EMPTY);
         } else {
             askStanding(share.turn);
         }

@@ -43,6 +43,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -55,6 +56,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -87,6 +89,8 @@ class BackfillerTest implements Backfiller.Host {
     private long attempts;
     private long nowMs;
     private long recorded;
+    private int failures;
+    private boolean namesBucket;
     private int meterCount = METERS;
     /** The job throws on their events. */
     private final Set<String> poisoned = new HashSet<>();
@@ -149,6 +153,24 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     @Test
+    void aBucketThatTheFailureNamesIsHeldWithoutASearch() {
+        meterCount = 1;
+        namesBucket = true;
+        poisoned.add("poison");
+        backfill(IntStream.range(0, 1_000)
+                .mapToObj(i -> i == 300 ? "poison" : "a")
+                .toList());
+
+        runUntil(() -> !book.view().cursor(0).held().isEmpty());
+        assertThat(failures).isEqualTo(1);
+        runUntil(() -> billed().equals(Map.of("a", 999L)));
+
+        poisoned.clear();
+        runUntil(this::isDone);
+        assertThat(billed()).isEqualTo(Map.of("a", 999L, "poison", 1L));
+    }
+
+    @Test
     void aJobThatFailsForEveryoneHasFewBucketsHeldAndLosesNothing() {
         meterCount = 1;
         IntStream.range(0, 100).forEach(i -> poisoned.add("tenant-" + i));
@@ -162,9 +184,10 @@ class BackfillerTest implements Backfiller.Host {
         assertThat(billed().values()).hasSize(100).containsOnly(1L);
     }
 
-    @RepeatedTest(10)
+    @RepeatedTest(16)
     void eachEventCountsOnceWhileFailuresComeAndGoLeadersOverlapAndOffersAreRepeated(RepetitionInfo repetition) {
         SplittableRandom random = new SplittableRandom(repetition.getCurrentRepetition());
+        namesBucket = repetition.getCurrentRepetition() > 10;
         meterCount = 1;
         Map<String, Long> sent = new TreeMap<>();
         Backfiller deposed = leader;
@@ -355,7 +378,7 @@ class BackfillerTest implements Backfiller.Host {
         List<Commit> chunks = new ArrayList<>();
         Job picky = (event, out) -> {
             if (failing.contains(event.tenant())) {
-                throw new UnsupportedOperationException("no such plan");
+                throw new UnsupportedOperationException(event.tenant());
             }
             job.process(event, out);
         };
@@ -392,12 +415,14 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     @Override
-    public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Runnable failed) {
+    public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Consumer<OptionalInt> failed) {
         try {
             List<Commit> made = chunks(run.version(), run.task(), run.from(), run.entries(), poisoned);
             calls.add(() -> chunks.accept(made));
         } catch (UnsupportedOperationException e) {
-            calls.add(failed);
+            failures++;
+            OptionalInt bucket = namesBucket ? OptionalInt.of(Partitioner.bucket(e.getMessage())) : OptionalInt.empty();
+            calls.add(() -> failed.accept(bucket));
         }
     }
 

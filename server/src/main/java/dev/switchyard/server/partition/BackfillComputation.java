@@ -7,11 +7,13 @@ import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.server.worker.SideWorkers;
 import dev.switchyard.server.worker.WorkerProcess;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ final class BackfillComputation implements RunListener {
             new CompletableFuture<List<Commit>>().orTimeout(PATIENCE_S, TimeUnit.SECONDS);
     private final List<Commit> chunks = new ArrayList<>();
     private long bytes;
+    private volatile OptionalInt failedBucket = OptionalInt.empty();
 
     BackfillComputation(BackfillRun run, Consumer<WorkerReport.Stuck> onStuck) {
         this.run = run;
@@ -40,6 +43,11 @@ final class BackfillComputation implements RunListener {
             return null;
         });
         return result;
+    }
+
+    /** That of the event on which the job failed, if the worker named one. */
+    OptionalInt failedBucket() {
+        return failedBucket;
     }
 
     private void feed(WorkerProcess worker) {
@@ -91,6 +99,7 @@ final class BackfillComputation implements RunListener {
     @Override
     public void ended(WorkerReport.@Nullable Stuck event) {
         if (event != null) {
+            failedBucket = event.hasEvent() ? OptionalInt.of(Partitioner.bucket(event.tenant())) : OptionalInt.empty();
             onStuck.accept(new WorkerReport.Stuck(
                     event.partition(),
                     event.tenant(),

@@ -143,7 +143,7 @@ final class BackfillFeeder implements Backfiller.Host {
     }
 
     @Override
-    public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Runnable failed) {
+    public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Consumer<OptionalInt> failed) {
         Build build = node.link().builds().get(run.version());
         if (build == null) {
             deliver(
@@ -151,12 +151,16 @@ final class BackfillFeeder implements Backfiller.Host {
                     CompletableFuture.failedFuture(
                             new IllegalStateException("this node knows no build of " + run.version())),
                     chunks,
-                    failed);
+                    () -> failed.accept(OptionalInt.empty()));
             return;
         }
         BackfillComputation computation = new BackfillComputation(
                 run, event -> source.loop().execute(() -> setStuck(Lane.owner(run.version()), event)));
-        deliver(COMPUTE, computation.start(node.sideWorkers(), build), chunks, failed);
+        deliver(
+                COMPUTE,
+                computation.start(node.sideWorkers(), build),
+                chunks,
+                () -> failed.accept(computation.failedBucket()));
     }
 
     private void setStuck(Lane lane, WorkerReport.Stuck event) {

@@ -22,6 +22,7 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,12 +85,12 @@ final class BackfillHost implements Backfiller.Host {
     }
 
     @Override
-    public void compute(BackfillRun run, Consumer<List<Commit>> rows, Runnable failed) {
+    public void compute(BackfillRun run, Consumer<List<Commit>> rows, Consumer<OptionalInt> failed) {
         node.machine.after(world.chance(0.9) ? world.hopMs() : world.between(0, 4000), () -> {
             Build build = node.build(run.version());
             List<Commit> chunks = build == null ? null : rowsOf(run, build);
             if (chunks == null) {
-                failed.run();
+                failed.accept(OptionalInt.empty());
             } else {
                 rows.accept(chunks);
             }
