@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.StaleBackfills;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerState;
@@ -26,6 +27,7 @@ import dev.switchyard.simulator.node.MemorySealedStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,6 +96,25 @@ class FenceTest {
         give(hold);
         give(older);
         assertThat(ledger.reads().staleBackfills()).hasSize(1);
+    }
+
+    @Test
+    void aBackupsStaleBackfillsOutlastRecomputesAndTheirMendUnlessTheOrderIsOlder() {
+        tickThrough(1);
+        adjust(new AdjustmentSlice.Basis(0, 5, 5), WINDOW);
+        new Unfinished(List.of(), List.of(new StaleBackfills.Stale(3, WINDOW, BucketSet.ALL, "v1", "v1-b1", null)))
+                .restoreTo(sealed.adjustments());
+        List<StaleBackfills.Stale> inherited = ledger.reads().staleBackfills();
+
+        recompute();
+        recompute();
+        List<StaleBackfills.Stale> own = ledger.reads().summary().toMend();
+        assertThat(own).hasSize(1);
+        offer(List.of(own.get(0).mended(Map.of("v1", "v1-b1"))));
+        assertThat(ledger.reads().staleBackfills()).hasSize(1).isEqualTo(inherited);
+
+        recompute(UnaryOperator.identity());
+        assertThat(ledger.reads().staleBackfills()).singleElement().matches(StaleBackfills.Stale::canBeMended);
     }
 
     @Test
@@ -183,10 +204,14 @@ class FenceTest {
     }
 
     private void recompute() {
+        recompute(LedgerOrder::sparingBackfills);
+    }
+
+    private void recompute(UnaryOperator<LedgerOrder> form) {
         LedgerOrder hold =
                 LedgerOrder.hold("v1", timeline.timeS(), "v1-b1", null, 0L, new LedgerOrder.Reach(0, 0, true, 0, null));
         give(hold);
-        give(hold.replacement(timeline.timeS(), Map.of("v1", timeline.timeS())));
+        give(form.apply(hold.replacement(timeline.timeS(), Map.of("v1", timeline.timeS()))));
     }
 
     private void adjustBothWays(String build) {

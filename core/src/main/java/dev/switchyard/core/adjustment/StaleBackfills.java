@@ -138,6 +138,7 @@ public record StaleBackfills(SortedStore store) {
             boolean everyWindow = reach.onlyGuard() == 0;
             boolean reached = everyWindow || (guard != null && order.follows(guard));
             boolean spared = reach.sparesBackfills()
+                    && !reach.whole()
                     && !order.replays(window.startS())
                     && (guard == null || !order.follows(guard));
             boolean outdated = everyWindow
@@ -146,7 +147,8 @@ public record StaleBackfills(SortedStore store) {
             // One that is listed already must now follow this recompute.
             boolean stale = reached && (outdated || all().stream().anyMatch(same));
             if (stale && !Sealing.covers(order.sealedS(), window, routing, settings)) {
-                list().removeIf(same);
+                // Its mend will lack the events of an earlier cluster, so it cannot stand for those.
+                list().removeIf(same.and(old -> old.canBeMended() || !reach.sparesBackfills()));
                 list().add(new Stale(
                         epoch.number(),
                         window,

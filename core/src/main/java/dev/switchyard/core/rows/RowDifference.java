@@ -13,6 +13,11 @@ import dev.switchyard.protocol.Encoder;
 public final class RowDifference {
     private RowDifference() {}
 
+    /** Otherwise its difference replaces. */
+    public static boolean subtracts(Aggregate aggregate) {
+        return aggregate == Aggregate.SUM || aggregate == Aggregate.DISTINCT;
+    }
+
     /** A block, which is empty if the tables are equal. */
     public static Bytes between(RowTable before, RowTable after) {
         Encoder out = new Encoder();
@@ -35,9 +40,8 @@ public final class RowDifference {
             return;
         }
         long count = after.count() - before.count();
-        Aggregate aggregate = table.aggregate(row);
         RowState difference = new RowState();
-        if (aggregate == Aggregate.SUM || aggregate == Aggregate.DISTINCT) {
+        if (subtracts(table.aggregate(row))) {
             difference.set(
                     count,
                     new Amount()

@@ -36,7 +36,8 @@ public record LedgerOrder(
      * @param supersedes the epoch of the unfinished recompute whose place it took; 0 if there was none
      * @param modelBuild with {@code onlyGuard}, the build whose rows those windows get; null while they wait for a new one
      * @param alsoGuards other guards of the same two versions. A version has one hold at a time, and between two a window may seal.
-     * @param sparesBackfills whether the unguarded windows that it has no log for keep their backfills, as they do their rows
+     * @param sparesBackfills whether the unguarded windows that it has no log for keep their backfills, as they do their rows,
+     *     and a backup's stale backfills stay listed
      */
     public record Reach(
             long likeSinceS,
@@ -132,12 +133,12 @@ public record LedgerOrder(
         return replayAfterS != null && windowStartS > replayAfterS;
     }
 
-    /** With {@link Reach#sparesBackfills}, if it leaves any window out for lack of log. */
+    /** With {@link Reach#sparesBackfills}, unless it changes only guarded windows. */
     public LedgerOrder sparingBackfills() {
-        if (reach == null || reach.whole() || repairsOnly()) {
+        if (reach == null || repairsOnly()) {
             return this;
         }
-        Reach sparing = new Reach(reach.likeSinceS(), 0, false, reach.supersedes(), null, List.of(), true);
+        Reach sparing = new Reach(reach.likeSinceS(), 0, reach.whole(), reach.supersedes(), null, List.of(), true);
         return new LedgerOrder(kind, version, atS, build, like, replayAfterS, sealedS, sparing);
     }
 

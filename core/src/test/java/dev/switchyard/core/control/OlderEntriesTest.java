@@ -180,7 +180,8 @@ class OlderEntriesTest {
                 revision(), "v2", Map.of(), older ? null : newest().order().replayAfterS()));
 
         assertThat(newest().order().kind()).isEqualTo(LedgerOrder.Kind.REPLACE);
-        assertThat(newest().order().reach()).isEqualTo(older ? null : new LedgerOrder.Reach(0, 0, true, 0, null));
+        assertThat(newest().order().reach())
+                .isEqualTo(older ? null : new LedgerOrder.Reach(0, 0, true, 0, null, List.of(), true));
     }
 
     @Test

@@ -56,6 +56,7 @@ final class Recount {
     private final Predicate<String> meters;
     private final Map<Window, Origin> origins = new HashMap<>();
     private final Set<Window> restored = new HashSet<>();
+    private final Set<Window> incomplete = new HashSet<>();
 
     /**
      * @param mended if set, only the backfills of these meters are computed again. The windows' own rows are taken as they are.
@@ -119,6 +120,8 @@ final class Recount {
         }
         if (read.origin() == Origin.RESTORED) {
             restored.add(read.window());
+        } else if (read.origin() == Origin.INCOMPLETE) {
+            incomplete.add(read.window());
         }
         if (!onlyBackfills && read.origin() != Origin.OWN && !isPartOfOwn(read.window())) {
             throw new Problem(
@@ -165,6 +168,10 @@ final class Recount {
                 Window window = windows.get(i);
                 List<Bytes> rows = sealed.getOrDefault(i, List.of());
                 List<AdjustmentBlock> blocks = earlier.getOrDefault(window, List.of());
+                if (incomplete.contains(window) && hasInherited(blocks, cut.inheritedPosition())) {
+                    blocks = withoutOutdated(
+                            blocks, cut.inheritedPosition(), ofParts(window, piece, cut.inheritedPosition()));
+                }
                 RowTable adjusted = adjusted(rows, blocks, Long.MAX_VALUE);
                 RowTable wanted = wanted(
                         onlyBackfills || restored.contains(window) ? rows : List.of(),
@@ -186,9 +193,37 @@ final class Recount {
         return found;
     }
 
+    private static boolean hasInherited(List<AdjustmentBlock> blocks, long inheritedPosition) {
+        return blocks.stream().anyMatch(block -> block.position() <= inheritedPosition);
+    }
+
+    /** The piece's adjustments of the smaller windows in this one. */
+    private List<AdjustmentBlock> ofParts(Window window, Piece piece, long throughPosition) {
+        List<Long> smallerS = settings.windowsS().stream()
+                .filter(sizeS -> sizeS < window.sizeS())
+                .toList();
+        return fetch(smallerS, new Piece(window, piece.buckets, piece.rows), 0, throughPosition);
+    }
+
+    /**
+     * Leaves out a backup's largest, smallest and latest amounts that its cluster restated in the window's parts alone.
+     * Periods take those from the parts, and a difference that replaces would bring the old amount back.
+     */
+    static List<AdjustmentBlock> withoutOutdated(
+            List<AdjustmentBlock> blocks, long inheritedPosition, List<AdjustmentBlock> ofParts) {
+        RowTable restated = new RowTable();
+        ofParts.stream().filter(AdjustmentBlock::restated).forEach(block -> restated.addAll(block.rows()));
+        Predicate<RowReader> kept = row -> RowDifference.subtracts(row.aggregate()) || !restated.hasSeriesOf(row);
+        return blocks.stream()
+                .map(block -> block.position() > inheritedPosition
+                        ? block
+                        : block.narrowedTo(RowReader.rowsWhere(kept, block.rows())))
+                .toList();
+    }
+
     /** What was computed again comes last, or a maximum that an earlier cluster restated would replace it. */
     static RowTable wanted(List<Bytes> keptRows, List<AdjustmentBlock> blocks, long inheritedPosition, RowTable again) {
-        if (keptRows.isEmpty() && blocks.stream().allMatch(block -> block.position() > inheritedPosition)) {
+        if (keptRows.isEmpty() && !hasInherited(blocks, inheritedPosition)) {
             return again;
         }
         RowTable wanted = adjusted(keptRows, blocks, inheritedPosition);
@@ -235,8 +270,13 @@ final class Recount {
     }
 
     Map<Window, List<AdjustmentBlock>> adjustmentsOf(Piece piece, long afterPosition, long throughPosition) {
+        return fetch(sizesS, piece, afterPosition, throughPosition).stream()
+                .collect(Collectors.groupingBy(AdjustmentBlock::window));
+    }
+
+    private List<AdjustmentBlock> fetch(List<Long> ofSizesS, Piece piece, long afterPosition, long throughPosition) {
         List<AdjustmentBlock> found = new ArrayList<>();
-        for (long sizeS : sizesS) {
+        for (long sizeS : ofSizesS) {
             AdjustmentSpan left = new AdjustmentSpan(
                     new Window(sizeS, piece.span.startS()),
                     piece.span.endS(),
@@ -257,6 +297,6 @@ final class Recount {
                 left = left.after(page);
             }
         }
-        return found.stream().collect(Collectors.groupingBy(AdjustmentBlock::window));
+        return found;
     }
 }

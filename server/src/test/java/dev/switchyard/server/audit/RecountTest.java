@@ -13,6 +13,8 @@ import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecountTest {
     private static final Window WINDOW = new Window(10, 20);
@@ -40,11 +42,36 @@ class RecountTest {
                 .isEqualTo(table(Aggregate.MAX, 2, 5).encode().copy());
     }
 
+    @ParameterizedTest
+    @CsvSource({"MAX, 5000, true, 7", "MIN, 1, true, 7", "MAX, 5000, false, 5000", "SUM, 5000, true, 5007"})
+    void aMendLeavesOutJustThePeaksThatTheOldClusterRestatedInSmallerWindows(
+            Aggregate aggregate, long inherited, boolean restated, long expected) {
+        Window part = new Window(2, 20);
+        RowTable old = table(aggregate, 1, inherited);
+        List<AdjustmentBlock> ofParts = restated
+                ? AdjustmentBlock.restated(part, "v1", old, table(aggregate, 1, 5))
+                : AdjustmentBlock.backfilled(part, "v1", old.encode());
+        AdjustmentBlock own = backfill(2, aggregate, 7000);
+
+        List<AdjustmentBlock> blocks =
+                Recount.withoutOutdated(List.of(backfill(1, aggregate, inherited), own), 1, ofParts);
+
+        assertThat(blocks).endsWith(own);
+        assertThat(Recount.wanted(List.of(), blocks, 1, table(aggregate, 1, 7))
+                        .sum(0)
+                        .longValueExact())
+                .isEqualTo(expected);
+    }
+
     private static AdjustmentBlock backfill(long position, long sum) {
+        return backfill(position, Aggregate.SUM, sum);
+    }
+
+    private static AdjustmentBlock backfill(long position, Aggregate aggregate, long amount) {
         return at(
                 position,
                 AdjustmentBlock.backfilled(
-                        WINDOW, "v1", table(Aggregate.SUM, 1, sum).encode()));
+                        WINDOW, "v1", table(aggregate, 1, amount).encode()));
     }
 
     private static AdjustmentBlock at(long position, List<AdjustmentBlock> blocks) {
