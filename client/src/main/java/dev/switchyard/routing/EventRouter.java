@@ -69,7 +69,7 @@ public final class EventRouter implements AutoCloseable {
             queues.add(new LogQueue(queues.size(), policy, heldBytes));
         }
         if (count > partitioner.logs()) {
-            partitioner = partitioner.withLogs(count);
+            sortFromNowBy(partitioner.withLogs(count));
         }
     }
 
@@ -86,7 +86,7 @@ public final class EventRouter implements AutoCloseable {
         smallerLayoutsInARow = smaller ? smallerLayoutsInARow + 1 : 0;
         if (smallerLayoutsInARow == LAYOUTS_TO_SHRINK) {
             smallerLayoutsInARow = 0;
-            partitioner = layout.partitioner();
+            sortFromNowBy(layout.partitioner());
         }
     }
 
@@ -103,7 +103,11 @@ public final class EventRouter implements AutoCloseable {
             delivery.refuse(Setback.OVERLOADED);
         } else {
             Partitioner known = partitioner;
-            enqueue(new Split(run, delivery, known, known.logs()));
+            Split split = new Split(run, delivery, known, known.logs());
+            synchronized (this) {
+                int logs = partitioner.logs();
+                enqueue(logs == known.logs() ? split : new Split(run, delivery, partitioner, logs));
+            }
         }
         return delivery.done;
     }
@@ -123,6 +127,18 @@ public final class EventRouter implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         giveUpOnAll();
+    }
+
+    /** Events that are held reach their new queues only later, so those are told now what must not be overtaken. */
+    private void sortFromNowBy(Partitioner next) {
+        partitioner = next;
+        if (policy.resendsAll()) {
+            for (LogQueue queue : queues) {
+                for (Chunk chunk : queue.fixOrder()) {
+                    chunk.sortBy(next).forEach((log, part) -> queues.get(log).expect(part));
+                }
+            }
+        }
     }
 
     private boolean anyIsLed(int fromLog, int toLog) {

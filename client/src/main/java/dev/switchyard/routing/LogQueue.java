@@ -160,6 +160,25 @@ final class LogQueue {
         return chunks;
     }
 
+    /** Gives the gathered chunks their turns now. Returns the unanswered chunks that wait for no other, and keeps them. */
+    List<Chunk> fixOrder() {
+        for (Chunk chunk = intake.take(Long.MAX_VALUE); chunk != null; chunk = intake.take(Long.MAX_VALUE)) {
+            Chunk free = repeats.enter(chunk, repeating::add);
+            if (free.count() > 0) {
+                again.add(free);
+            }
+        }
+        List<Chunk> chunks = new ArrayList<>(again);
+        flights.forEach(flight -> chunks.add(flight.chunk));
+        resting.forEach(rest -> chunks.add(rest.chunk));
+        return chunks;
+    }
+
+    /** Has repeats of these events wait for them, whichever queue holds them. */
+    void expect(Chunk part) {
+        repeats.adopt(part);
+    }
+
     /** Takes a part of a chunk that was withdrawn. */
     void adopt(Chunk part) {
         intake.hold(part.size());

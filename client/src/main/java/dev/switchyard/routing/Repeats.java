@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Repeats {
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
+    private final Set<Turn> adopted = new HashSet<>();
     private long[] identities = {};
     private int[] contents = {};
     private @Nullable Turn[] turns = {};
@@ -70,6 +71,7 @@ final class Repeats {
         if (own == null) {
             return;
         }
+        adopted.add(own);
         makeRoom(chunk.count());
         for (EventReader event = new EventReader(chunk.bytes()); event.next(); ) {
             long identity = identityOf(event);
@@ -81,9 +83,12 @@ final class Repeats {
         }
     }
 
-    /** For when no chunk is unanswered. */
+    /** For when the log's queue is empty. It forgets nothing while another queue may hold events of this log. */
     void clear() {
-        allocate(0);
+        adopted.removeIf(turn -> turn.unsettled == 0);
+        if (adopted.isEmpty()) {
+            allocate(0);
+        }
     }
 
     private static long identityOf(EventReader event) {

@@ -87,6 +87,25 @@ class RepeatsTest {
         assertThat(sent()).isEqualTo(3 * 50);
     }
 
+    @Test
+    void aQueueThatRunsEmptyStillWaitsForAnEventThatAnotherHoldsUntilThatIsGivenUp() {
+        RoutingPolicy policy = RoutingPolicy.forClient(Duration.ofHours(1));
+        LogQueue parent = new LogQueue(0, policy, new AtomicLong());
+        queue = parent;
+        offer(write(new Encoder(), "x", 1), 1);
+        queue = new LogQueue(1, policy, new AtomicLong());
+        parent.fixOrder().forEach(queue::expect);
+        offer(write(new Encoder(), "y", 1), 1);
+        accept(1);
+
+        Delivery repeat = offer(write(new Encoder(), "x", 2), 1);
+        parent.giveUpOnAll(Setback.STALLED);
+        queue.advance("a:1", 0, flights::add);
+
+        assertThat(sent()).isEqualTo(2);
+        assertThat(repeat.done).isCompletedWithValueMatching(result -> result.verdict(0) == Verdict.UNKNOWN);
+    }
+
     private int sent() {
         return flights.stream().mapToInt(flight -> flight.chunk.count()).sum();
     }
