@@ -67,11 +67,11 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics)
         }
     }
 
-    /** None if the source may not use them. A start at offset 0 then passes over nothing. */
+    /** But for those that the source may not use, or in another topic that is offline. Offset 0 passes over nothing. */
     private Map<TopicPartition, OffsetAndMetadata> bookmarks() {
         try {
             topics.makeBookmarks();
-            return new Bookmarks(topics.settings()).read(topics.otherBookmarks());
+            return new Bookmarks(topics.settings()).read(topics.otherBookmarks().online());
         } catch (RetriableException e) {
             throw e;
         } catch (KafkaException e) {

@@ -78,8 +78,7 @@ final class StartingOffsets {
         } catch (RetriableException e) {
             throw e;
         } catch (KafkaException e) {
-            // From offset 0 nothing is passed over, so it does not matter whether the group is new.
-            if (starts.values().stream().anyMatch(start -> start.offset() > 0)) {
+            if (passesOverRecords(starts)) {
                 throw Failure.refused(
                         ("group '%s' has no offsets in %s, and only the topic %s can tell whether it is new"
                                         + " or Kafka has forgotten it. Let the source create, read and write that topic, or set"
@@ -94,15 +93,26 @@ final class StartingOffsets {
         known.makeBookmarks();
         Bookmarks bookmarks = new Bookmarks(settings);
         Set<String> fresh = new HashSet<>(topics);
-        bookmarks.read(known.otherBookmarks()).keySet().forEach(partition -> fresh.remove(partition.topic()));
+        Topics.OtherBookmarks others = known.otherBookmarks();
+        bookmarks.read(others.online()).keySet().forEach(partition -> fresh.remove(partition.topic()));
         if (!fresh.isEmpty()) {
             Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>(starts);
             first.keySet().removeIf(partition -> !fresh.contains(partition.topic()));
+            if (!others.offline().isEmpty() && passesOverRecords(first)) {
+                throw Failure.refused(("group '%s' has no offsets in %s, and the offline topics %s may hold its"
+                                + " bookmarks. Bring them back, or set the group's offsets yourself")
+                        .formatted(settings.group(), fresh, others.offline()));
+            }
             bookmarks.write(first);
             if (settings.start() != null) {
                 LOG.info("Group {} is new to {}, and skips history as auto.offset.reset says", settings.group(), fresh);
             }
         }
+    }
+
+    /** If not, it does not matter whether the group is new. */
+    private static boolean passesOverRecords(Map<TopicPartition, OffsetAndMetadata> starts) {
+        return starts.values().stream().anyMatch(start -> start.offset() > 0);
     }
 
     private Map<TopicPartition, OffsetAndMetadata> starts(TopicDescription topic) {

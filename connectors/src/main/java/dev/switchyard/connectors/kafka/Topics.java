@@ -2,8 +2,9 @@ package dev.switchyard.connectors.kafka;
 
 import dev.switchyard.cli.Failure;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +13,9 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
@@ -62,30 +65,37 @@ record Topics(Admin admin, KafkaSettings settings) {
     }
 
     /** Where the group may have kept bookmarks while it had another first topic or another dead-letter topic. */
-    List<String> otherBookmarks() {
-        Set<String> existing = list();
-        Set<String> besideATopic =
-                existing.stream().map(name -> name + KafkaSettings.BOOKMARKS).collect(Collectors.toSet());
-        return existing.stream()
-                .filter(name -> besideATopic.contains(name)
-                        || name.endsWith(KafkaSettings.DEAD_LETTERS + KafkaSettings.BOOKMARKS))
-                .filter(name -> !name.equals(settings.bookmarkTopic()))
+    record OtherBookmarks(List<String> online, List<String> offline) {}
+
+    OtherBookmarks otherBookmarks() {
+        List<String> names = list().stream()
+                .filter(name -> name.endsWith(KafkaSettings.BOOKMARKS) && !name.equals(settings.bookmarkTopic()))
                 .toList();
+        List<String> online = new ArrayList<>();
+        List<String> offline = new ArrayList<>();
+        describe(names, new DescribeTopicsOptions()).forEach(topic -> {
+            Node leader = topic.partitions().get(0).leader();
+            (leader == null || leader.isEmpty() ? offline : online).add(topic.name());
+        });
+        return new OtherBookmarks(online, offline);
     }
 
     /** The ids of the topics that are read, but for those that are missing now. */
     Map<String, Uuid> ids(Duration timeout) {
-        Map<String, Uuid> ids = new HashMap<>();
-        admin.describeTopics(settings.topics(), new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
-                .topicNameValues()
-                .forEach((topic, about) -> {
-                    try {
-                        ids.put(topic, Replies.await(about).topicId());
-                    } catch (UnknownTopicOrPartitionException e) {
-                        // The other topics go on, and this one is read from its start if it comes back.
-                    }
-                });
-        return ids;
+        return describe(settings.topics(), new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis())).stream()
+                .collect(Collectors.toMap(TopicDescription::name, TopicDescription::topicId));
+    }
+
+    private List<TopicDescription> describe(Collection<String> names, DescribeTopicsOptions options) {
+        List<TopicDescription> found = new ArrayList<>();
+        admin.describeTopics(names, options).topicNameValues().values().forEach(about -> {
+            try {
+                found.add(Replies.await(about));
+            } catch (UnknownTopicOrPartitionException e) {
+                // A deleted topic must not hold up the others.
+            }
+        });
+        return found;
     }
 
     /** As many as the topics that are read, or one broker's outage would stop the source. Brokers default to one. */

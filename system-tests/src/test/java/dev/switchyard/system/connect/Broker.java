@@ -3,6 +3,7 @@ package dev.switchyard.system.connect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.cli.local.Ports;
+import dev.switchyard.system.TestCluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -50,12 +51,40 @@ record Broker(String address, Admin admin, Path dir, Process process) {
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
                 """.formatted(port, port + 1, dir.resolve("kafka")) + String.join("\n", moreSettings));
-        Process format =
-                children.java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "-c", config);
-        assertThat(format.waitFor()).isZero();
+        Process process = launch(children, config, Uuid.randomUuid().toString());
         String address = "127.0.0.1:" + port;
-        return new Broker(
-                address, Admin.create(Map.of("bootstrap.servers", address)), dir, children.java("kafka.Kafka", config));
+        return new Broker(address, Admin.create(Map.of("bootstrap.servers", address)), dir, process);
+    }
+
+    private static Process launch(Children children, Path config, String clusterId) throws Exception {
+        Process format = children.java("kafka.tools.StorageTool", "format", "--cluster-id=" + clusterId, "-c", config);
+        assertThat(format.waitFor()).isZero();
+        return children.java("kafka.Kafka", config);
+    }
+
+    /** Makes a topic on a second broker, and kills that. */
+    void createOfflineTopic(Children children, String name) throws Exception {
+        Path config = Files.writeString(
+                dir.resolve("second.properties"),
+                Files.readString(dir.resolve("broker.properties"))
+                        + """
+
+                process.roles=broker
+                node.id=2
+                listeners=PLAINTEXT://127.0.0.1:%s
+                log.dirs=%s
+                """.formatted(Ports.freeRange(1), dir.resolve("second")));
+        Process second = launch(children, config, get(admin.describeCluster().clusterId()));
+        TestCluster.await(
+                "the second broker joins",
+                () -> get(admin.describeCluster().nodes()).size() == 2);
+        get(admin.createTopics(List.of(new NewTopic(name, Map.of(0, List.of(2)))))
+                .all());
+        Children.kill(second);
+        get(admin.unregisterBroker(2).all());
+        TestCluster.await(
+                "the second broker is gone",
+                () -> get(admin.describeCluster().nodes()).size() == 1);
     }
 
     /** The file that holds a small topic's first partition. */

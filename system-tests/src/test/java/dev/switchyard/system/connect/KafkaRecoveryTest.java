@@ -263,7 +263,30 @@ class KafkaRecoveryTest {
             TestCluster.await("every record is settled", () -> !source.isAlive() || broker.settled("moved") == end);
             assertThat(stop(source)).contains(": " + (run == 0 ? 0 : 5) + " accepted, 0 duplicate");
             broker.admin().deleteConsumerGroups(List.of("moved")).all().get();
+            broker.admin().deleteTopics(List.of(deadLetters.get(run))).all().get();
             produce("moved", 0, 5);
+        }
+    }
+
+    @Test
+    void offlineBookmarksOfAnotherSourceStopOnlyAStartThatPassesOverRecords() throws Exception {
+        broker.createTopic("beside", 1, Map.of());
+        produce("beside", 0, 5);
+        broker.createOfflineTopic(CHILDREN, "foreign.dead-letters.bookmarks");
+        try {
+            Process skipping = source("beside", "auto.offset.reset=latest");
+            TestCluster.await("it stops or skips", () -> !skipping.isAlive() || broker.settled("beside") == 5);
+            assertThat(CHILDREN.output(skipping)).contains("offline topics [foreign.dead-letters.bookmarks]");
+            assertThat(skipping.waitFor()).isEqualTo(1);
+
+            Process source = source("beside", "");
+            TestCluster.await("every record is settled", () -> !source.isAlive() || broker.settled("beside") == 5);
+            assertThat(stop(source)).contains(": 5 accepted");
+        } finally {
+            broker.admin()
+                    .deleteTopics(List.of("foreign.dead-letters.bookmarks"))
+                    .all()
+                    .get();
         }
     }
 
