@@ -69,7 +69,10 @@ final class Children implements AfterAllCallback {
     }
 
     static void kill(Process process) {
-        process.destroyForcibly().onExit().join();
+        // onExit waits by process id, which may be another's by now.
+        if (process.isAlive()) {
+            process.destroyForcibly().onExit().join();
+        }
     }
 
     @Override
