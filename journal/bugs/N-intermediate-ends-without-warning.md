@@ -6,6 +6,6 @@
 
 **Cause.** A node reported only the ends of its own certificate and of the authority.
 
-**Fix.** It reports the earliest end in its chain.
+**Fix.** It reports the earliest end in its chain. The first try also counted an old copy of an authority that `ca.pem` had renewed, and warned falsely, as its tester, a model, showed.
 
-**Test.** `RenewalTest.aChainEndsWithItsIntermediateIfThatIsSooner`.
+**Test.** `RenewalTest.aChainEndsWithItsIntermediateIfThatIsSooner` and `aChainOutlastsItsOldCopyOfAnAuthorityThatWasRenewed`.

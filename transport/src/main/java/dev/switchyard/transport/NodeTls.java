@@ -122,6 +122,9 @@ public final class NodeTls {
                     .max(Comparator.naturalOrder())
                     .orElseThrow();
             Instant ends = own.chain().stream()
+                    .filter(link -> link.equals(own.chain().get(0))
+                            || authorities.stream()
+                                    .noneMatch(each -> each.getPublicKey().equals(link.getPublicKey())))
                     .map(link -> link.getNotAfter().toInstant())
                     .min(Comparator.naturalOrder())
                     .orElseThrow();

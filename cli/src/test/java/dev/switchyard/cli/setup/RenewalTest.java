@@ -177,6 +177,20 @@ class RenewalTest {
         assertThat(new NodeTls(root.folderOf("a"), "10.0.0.1").expires()).isEqualTo(ends);
     }
 
+    @Test
+    void aChainOutlastsItsOldCopyOfAnAuthorityThatWasRenewed() throws Exception {
+        Certificates root = new Certificates(folder);
+        root.issue("a", List.of("10.0.0.1"), Duration.ofDays(1));
+        Certificates middle = new Certificates(folder.resolve("middle"));
+        middle.issue("b", List.of("10.0.0.2"), Duration.ofDays(1));
+        Files.copy(middle.caFile(), root.folderOf("a").resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
+        issueThroughIntermediate(
+                root, Instant.now().minusSeconds(60), Instant.now().plusSeconds(3600));
+
+        assertThat(new NodeTls(root.folderOf("a"), "10.0.0.1").expires())
+                .isAfter(Instant.now().plus(Duration.ofDays(99)));
+    }
+
     private void issueThroughIntermediate(Certificates root, Instant begins, Instant ends) throws Exception {
         Certificates middle = new Certificates(folder.resolve("middle"));
         middle.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
