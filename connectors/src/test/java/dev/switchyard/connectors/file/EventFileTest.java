@@ -180,6 +180,16 @@ class EventFileTest {
         assertThatThrownBy(() -> assertThat(pieces).startsWith("1 " + sound)).hasMessageContaining("a } too many");
     }
 
+    /** A known issue. The build fails once it is mended: then assert the refusal, and take it out of the README. */
+    @Test
+    void aTailThatDamageHasMadeAWholeEventIsStillSent() throws IOException {
+        String tail = "{\"specversion\":\"1.0\",\"id\":\"1\"}";
+
+        List<String> pieces = split("{\"data\":{\"value\":123},}" + tail);
+
+        assertThatThrownBy(() -> assertThat(pieces).doesNotContain("1 " + tail)).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void aLineCutInsideAListCostsNoneOfMegabytesOfLaterEvents() throws IOException {
         String text = "[\n  {\"list\":[1" + (",\n  " + EVENT).repeat(50_000) + "\n]";
