@@ -29,6 +29,7 @@ public record WorkerReport(
             int partition, String tenant, String meter, String source, String id, Instant time, String error) {
         public static final String IN_BACKFILL = "in a backfill: ";
         public static final String NO_SCRATCH = "its node cannot keep rows in ";
+        public static final String NO_PROCESS = "its node cannot start a worker: ";
 
         /** For the event at which a reader stands. */
         public static Stuck on(int partition, BlockReader event, String error) {
@@ -49,8 +50,16 @@ public record WorkerReport(
             return error.contains(JobCall.LATE_USE);
         }
 
-        /** Whether the node's temporary folder failed, and not the job. */
+        /** Whether the node failed, and not the job. */
         public boolean isOfTheMachine() {
+            return lacksScratch() || lacksProcess();
+        }
+
+        public boolean lacksProcess() {
+            return !hasEvent() && error.startsWith(NO_PROCESS);
+        }
+
+        public boolean lacksScratch() {
             return !hasEvent() && (error.startsWith(NO_SCRATCH) || error.startsWith(IN_BACKFILL + NO_SCRATCH));
         }
 

@@ -14,7 +14,7 @@ public final class ChildProcesses {
     private static final Logger LOG = LoggerFactory.getLogger(ChildProcesses.class);
 
     /** A start takes ten at most. The rest is for what other threads open meanwhile. */
-    private static final int LEAST_FREE = 64;
+    private static final int LEAST_FREE = 32;
     /** ENFILE and EMFILE, the ways in which {@code pipe} fails. JDKs differ in the punctuation. */
     private static final Pattern NO_PIPE = Pattern.compile("\\berror(=|: )2[34]\\b");
 

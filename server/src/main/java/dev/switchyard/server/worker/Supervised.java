@@ -165,6 +165,10 @@ final class Supervised implements LaneWorker {
             if (pauseMs >= STUCK_PAUSE_MS) {
                 started.keepsDying();
             }
+            WorkerReport.Stuck earlier = failedStart;
+            if (earlier != null && earlier.lacksProcess()) {
+                failedStart = null;
+            }
             process = started;
             started.ended().thenRun(onChange);
             started.ready().whenComplete((ready, failure) -> {
@@ -177,6 +181,10 @@ final class Supervised implements LaneWorker {
             });
         } catch (IOException | CompletionException e) {
             LOG.warn("Could not start the worker of {}: {}", lane, e.toString());
+            if (e instanceof IOException) {
+                failedStart = WorkerReport.Stuck.withoutEvent(
+                        0, Instant.now(), WorkerReport.Stuck.NO_PROCESS + e.getMessage());
+            }
             stopPredecessor();
             pause(nowMs);
         }

@@ -49,7 +49,7 @@ class ChildProcessesTest {
             ProcessBuilder child = new ProcessBuilder("true");
             ChildProcesses.start(child).waitFor();
             Deque<FileInputStream> held = takeAll();
-            while (true) {
+            for (int freed = 0; freed <= 40; freed++) {
                 try {
                     ChildProcesses.start(child, free).waitFor();
                     return;
@@ -60,6 +60,7 @@ class ChildProcessesTest {
                     held.pop().close();
                 }
             }
+            throw new IllegalStateException("40 free descriptors were not enough");
         }
 
         private static Deque<FileInputStream> takeAll() {

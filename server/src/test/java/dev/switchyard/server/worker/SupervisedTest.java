@@ -81,6 +81,16 @@ class SupervisedTest {
     }
 
     @Test
+    void aProcessThatTheNodeCannotStartIsReportedAndNotBlamedOnTheJob() {
+        Supervised refused = stock("no command may hold \0", "old");
+        refused.look(0);
+        assertThat(refused.report().stuck())
+                .singleElement()
+                .matches(WorkerReport.Stuck::isOfTheMachine)
+                .matches(stuck -> stuck.error().contains("null character"));
+    }
+
+    @Test
     void onlyAWorkerThatDiesYoungWaitsAndLongestIfAnEventWasToBlame() {
         assertThat(Supervised.nextPauseMs(10_000, 60_000, true)).isZero();
         assertThat(Supervised.nextPauseMs(0, 1_000, false)).isEqualTo(250);
@@ -89,13 +99,17 @@ class SupervisedTest {
     }
 
     private Supervised stock(String build) {
+        return stock("v1", build);
+    }
+
+    private Supervised stock(String version, String build) {
         ClusterLink unused = (ClusterLink) Proxy.newProxyInstance(
                 ClusterLink.class.getClassLoader(), new Class<?>[] {ClusterLink.class}, (proxy, method, arguments) -> {
                     throw new UnsupportedOperationException("the stock job needs no jar");
                 });
         Settings settings = Settings.of(List.of(60L), 900, 300, 2, 1);
         return new Supervised(
-                Lane.owner("v1"),
+                Lane.owner(version),
                 new Build(build, null, Map.of()),
                 settings,
                 unused,

@@ -243,12 +243,17 @@ public record StatusReport(
                                 lane.role().shown(),
                                 node.beat().member().name(),
                                 event,
-                                event.isOfTheMachine()
-                                        ? "make room in that folder, or drain the node"
-                                        : fix(lane.version()))));
+                                remedy(lane.version(), event))));
             }
         }
         return stuck;
+    }
+
+    private String remedy(String version, WorkerReport.Stuck event) {
+        if (event.lacksProcess()) {
+            return "raise the node's limits on open files, processes or memory, or drain the node";
+        }
+        return event.lacksScratch() ? "make room in that folder, or drain the node" : fix(version);
     }
 
     private static String ledgerFull(LedgerSummary.Memory memory) {
