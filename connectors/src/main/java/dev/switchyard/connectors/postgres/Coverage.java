@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,20 +17,21 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
     private static final Logger LOG = LoggerFactory.getLogger(Coverage.class);
 
     private static final String MISS = """
-            INSERT INTO missed SELECT window_s, %1$s, %2$s FROM sizes, (SELECT ?::timestamptz AS expired) AS cluster
+            INSERT INTO missed SELECT window_s, %1$s, %2$s
+            FROM sizes, (SELECT ?::timestamptz AS earliest, ?::timestamptz AS expired) AS cluster
             WHERE window_s = ? AND %1$s < %2$s
             ON CONFLICT (window_s, since, reason) DO UPDATE SET until = excluded.until WHERE missed.until < excluded.until
-            RETURNING since > '-infinity'""";
+            RETURNING (SELECT sealed_before > '-infinity' FROM sizes WHERE window_s = missed.window_s)""";
 
     /** A wider --window cannot bring these back, but would bring their adjustments. */
     private static final String MISS_PRUNED = MISS.formatted("'-infinity'::timestamptz", "least(kept_from, expired)");
 
     /** A window that was held up can be unsealed behind {@code sealed_before}. */
     private static final String MISS_UNSEALED = MISS.formatted("""
-            least(sealed_before, (
+            greatest(earliest, least(sealed_before, (
                 SELECT min(window_start) FROM windows WHERE window_s = sizes.window_s AND NOT sealed AND window_start >= (
-                    SELECT coalesce(max(until), '-infinity') FROM missed
-                    WHERE window_s = sizes.window_s AND reason = 'expired')))""", "expired");
+                    SELECT greatest(max(until), earliest, '-infinity') FROM missed
+                    WHERE window_s = sizes.window_s AND reason = 'expired'))))""", "expired");
 
     /** Its rows get no more amendments or adjustments, so they leave the view. */
     void hideDroppedSizes() {
@@ -73,7 +75,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                 Instant keptFrom = schema.selection().firstKept(sizeS, logTime);
                 Long expiredS = after.keptFromS().get(sizeS);
                 if (expiredS != null) {
-                    noteExpired(sizeS, Instant.ofEpochSecond(expiredS));
+                    noteExpired(sizeS, expiredS, new Inheritance(after, settings));
                 }
                 long sealedS = before.newest().timeS() - Math.max(settings.latenessS(), settings.graceS());
                 sql.update(
@@ -130,9 +132,17 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
         }
     }
 
-    private void noteExpired(long sizeS, Instant expired) {
-        boolean missed = sql.query(MISS_UNSEALED, expired, sizeS).contains("t");
-        sql.query(MISS_PRUNED, expired, sizeS);
+    /** It passes over incomplete windows, whose copies never seal: {@link #noteIncomplete} speaks for those. */
+    private void noteExpired(long sizeS, long expiredS, Inheritance inheritance) {
+        Instant expired = Instant.ofEpochSecond(expiredS);
+        Instant earliest = null;
+        boolean missed = false;
+        for (Inheritance.Span span : inheritance.incomplete(sizeS)) {
+            missed |= missUnsealed(sizeS, earliest, Instant.ofEpochSecond(Math.min(span.sinceS(), expiredS)));
+            earliest = Instant.ofEpochSecond(span.untilS());
+        }
+        missed |= missUnsealed(sizeS, earliest, expired);
+        sql.query(MISS_PRUNED, null, expired, sizeS);
         if (missed) {
             LOG.warn(
                     "Windows of {} before {} expired before the sink had them sealed. The table missed lists them, and"
@@ -140,5 +150,9 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                     Durations.format(sizeS),
                     expired);
         }
+    }
+
+    private boolean missUnsealed(long sizeS, @Nullable Instant earliest, Instant until) {
+        return sql.query(MISS_UNSEALED, earliest, until, sizeS).contains("t");
     }
 }

@@ -474,6 +474,33 @@ class PostgresSinkTest {
     }
 
     @Test
+    void theOldClustersCopyOfAnIncompleteWindowOutlastsExpiry(@TempDir Path dir) throws IOException {
+        Path backup = dir.resolve("history.backup");
+        CLUSTER.done("backup", backup);
+        awaitSealed(CLUSTER, send(CLUSTER, "outlasts", 5));
+        sink(CLUSTER, "outlasts").exits(0);
+        // As if the cluster had been lost before the seal.
+        postgres.sql("UPDATE outlasts.windows SET sealed = false");
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
+            Instant complete = Instant.parse(
+                    fresh.done("restore", backup).get("complete_from").asText());
+            Instant later = complete.plusSeconds(4);
+            awaitSealed(fresh, later);
+            fresh.done("retention", "--window", "2s=1s");
+            TestCluster.await(
+                    "the small window has expired",
+                    () -> catchThrowable(() -> fresh.api().window(Events.window(later), "-", Duration.ZERO)) != null);
+            sink(fresh, "outlasts").exits(0);
+
+            assertThat(inView("outlasts")).containsExactly("2 5", "4 5");
+            assertThat(postgres.sql("SELECT reason FROM outlasts.missed"
+                            + " WHERE window_s = 2 AND tstzrange(since, until) @> '" + later + "'::timestamptz"))
+                    .containsExactly("expired");
+        }
+    }
+
+    @Test
     void aWindowThatReturnsAtASecondRestoreIsNoLongerSetAside(@TempDir Path dir) throws IOException {
         Path backup = dir.resolve("history.backup");
         send(CLUSTER, "back", 5);
