@@ -19,6 +19,9 @@ import picocli.CommandLine.Option;
             "An event that may have counted stays listed."
         })
 final class LateBillCommand extends ClusterCommand {
+    /** A node walks over the billed events too when it reads its list. */
+    static final Duration LIST_TIMEOUT = Duration.ofSeconds(30);
+
     private static final int ATTEMPTS = 5;
 
     @Option(names = "--tenant", paramLabel = "TENANT", description = "Only this tenant's.")
@@ -26,7 +29,7 @@ final class LateBillCommand extends ClusterCommand {
 
     @Override
     public Integer call() {
-        ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30)).withTimeout(Duration.ofSeconds(30));
+        ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30)).withTimeout(LIST_TIMEOUT);
         LateBill all = billAll(api);
         // The next round lists only what is left.
         for (int attempt = 1; (all.unknown() > 0 || mayLackSome(all.missingNodes())) && attempt < ATTEMPTS; attempt++) {

@@ -42,6 +42,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,6 +153,25 @@ class BackupCommandsTest {
         assertThat(restoreQueries.isEmpty()).isEqualTo(exitCode == 1);
         assertThat(run("restore", file, "--nothing-lost", "--drop-late")).isZero();
         assertThat(run("restore", file)).isZero();
+    }
+
+    /** Millions of billed events make an empty list slower than a call's default timeout. */
+    @Test
+    @Tag("long")
+    void anEmptyLateListThatIsSlowToReadBarsNoPlannedMove() {
+        node.removeContext("/v1/late-events");
+        node.createContext("/v1/late-events", call -> {
+            try {
+                Thread.sleep(11_000);
+            } catch (InterruptedException e) {
+                throw new IOException(e);
+            }
+            reply(call, 200, late);
+        });
+        Path file = dir.resolve("moved");
+        assertThat(run("backup", file)).as(said::toString).isZero();
+
+        assertThat(run("restore", file, "--nothing-lost")).as(said::toString).isZero();
     }
 
     /** The file has one shared minute. Both versions had passed the next, but v1 perhaps only after v2's hold began. */
