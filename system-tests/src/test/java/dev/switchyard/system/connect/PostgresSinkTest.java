@@ -541,6 +541,8 @@ class PostgresSinkTest {
                         postgres.sql(
                                 "SELECT sum FROM back.superseded_totals WHERE tenant = 'back' AND (window_s, sum) <> (4, 5) ORDER BY 1"))
                 .containsExactly("71", "500");
+        assertThat(postgres.sql("SELECT sum FROM back.superseded_totals WHERE window_s = 2"))
+                .containsExactly("71");
         assertThat(inView("back")).containsExactly("2 75", "4 75");
     }
 
