@@ -1,6 +1,7 @@
 package dev.switchyard.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
@@ -104,6 +105,22 @@ class RepeatsTest {
 
         assertThat(sent()).isEqualTo(2);
         assertThat(repeat.done).isCompletedWithValueMatching(result -> result.verdict(0) == Verdict.UNKNOWN);
+    }
+
+    /** A known issue. The build fails once it is mended: then assert the count, and take it out of the README. */
+    @Test
+    void twoRepeatsOfARefusedEventStillLeaveTogether() {
+        queue = new LogQueue(0, RoutingPolicy.forClient(Duration.ofHours(1)), new AtomicLong());
+        for (int value = 1; value <= 3; value++) {
+            offer(write(new Encoder(), "x", value), 1);
+        }
+        assertThat(sent()).isEqualTo(1);
+
+        queue.answered(
+                flights.get(0), new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {Verdict.TOO_LATE.code()}), 0);
+        queue.advance("a:1", 0, flights::add);
+
+        assertThatThrownBy(() -> assertThat(sent()).isLessThan(3)).isInstanceOf(AssertionError.class);
     }
 
     private int sent() {

@@ -1,0 +1,12 @@
+# A later repeat wins when an identity's first event is refused
+
+**Found by** the tester of the client's order, a model. **Open.**
+
+**How it shows.** A thread sends an id too late, and then on time with three different values, without waiting for verdicts. With 72 such threads, a later value counted for 2,301 of 161,490 ids. Each id counted once.
+
+**Cause.** In `Repeats`, repeats wait for the first event but not for each other, which is enough only if the first counts.
+
+**Tries.** Each repeat was made to wait for the one before. A producer that keeps repeating an id then gets one round trip for each call, and two cases of `RepeatsTest` failed.
+Ordering the repeats only after a refusal would avoid that, but must also hold back those that come later. That was not tried.
+
+**Test.** `RepeatsTest.twoRepeatsOfARefusedEventStillLeaveTogether`, which is expected to fail.
