@@ -67,14 +67,19 @@ public final class RestateRoute implements AutoCloseable {
         }
         long sentS = sentS(request);
         RemoteAdjustments ledger = node.ledger().adjustments();
+        Window asked = new Window(untilS - fromS, fromS);
         return ledger.cut()
-                .thenAccept(cut -> RestateBounds.requireAbandonable(
-                        new Window(untilS - fromS, fromS),
-                        cut.restated(),
-                        cut.unfinished().toMend().stream()
-                                .filter(stale -> !cut.due().contains(stale))
-                                .map(StaleBackfills.Stale::window)
-                                .toList()))
+                .thenAccept(cut -> {
+                    RestateBounds.requireAbandonable(
+                            asked,
+                            cut.restated(),
+                            cut.unfinished().toMend().stream()
+                                    .filter(stale -> !cut.due().contains(stale))
+                                    .map(StaleBackfills.Stale::window)
+                                    .toList());
+                    RestateBounds.requireOwnMendsFirst(
+                            asked, cut.unfinished(), node.settings(), seenLogTimeS.getAsLong());
+                })
                 .thenCompose(checked -> ledger.offer(RestateOrder.dated(RestatedSpans.finishing(fromS, untilS), sentS)))
                 .thenCompose(cursor -> ledger.cut())
                 .thenApply(cut -> {

@@ -10,6 +10,7 @@ import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,22 @@ class RecountTest {
                         .sum(0)
                         .longValueExact())
                 .isEqualTo(expected);
+    }
+
+    /** Expected to fail: see the README's known issues. The right peak is 100, and the test above has the control. */
+    @Test
+    void aMendStillLosesABackupsRightPeakIfAnotherPartWasRestated() {
+        List<AdjustmentBlock> ofParts = new ArrayList<>(AdjustmentBlock.backfilled(
+                new Window(2, 22), "v1", table(Aggregate.MAX, 1, 100).encode()));
+        RowTable wrong = table(Aggregate.MAX, 1, 6);
+        ofParts.addAll(AdjustmentBlock.backfilled(new Window(2, 20), "v1", wrong.encode()));
+        ofParts.addAll(AdjustmentBlock.restated(new Window(2, 20), "v1", wrong, table(Aggregate.MAX, 1, 3)));
+        List<AdjustmentBlock> inherited = List.of(backfill(1, Aggregate.MAX, 6), backfill(2, Aggregate.MAX, 100));
+
+        List<AdjustmentBlock> blocks = Recount.withoutOutdated(inherited, 2, ofParts);
+        RowTable mended = Recount.wanted(List.of(), blocks, 2, table(Aggregate.MAX, 1, 7));
+
+        assertThat(mended.sum(0).longValueExact()).isEqualTo(7);
     }
 
     private static AdjustmentBlock backfill(long position, long sum) {
