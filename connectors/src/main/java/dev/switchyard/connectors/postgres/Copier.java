@@ -64,11 +64,14 @@ final class Copier {
         return stored;
     }
 
-    /** Stores these ahead of their turn, if the cluster has them, and moves no position. */
-    void copyOnly(Set<Window> windows, Instant logTime) {
+    /**
+     * Stores these ahead of their turn, if the cluster has them, and moves no position. Those that the selection leaves out
+     * are stored too, so that they can be compared. The pass that follows hides or prunes them.
+     */
+    void copyOnly(Set<Window> windows) {
         List<Change> page = api.changes(0, CHANGES_A_PAGE, Duration.ZERO).changes();
         while (!page.isEmpty()) {
-            storeSideBySide(wanted(page, logTime).stream()
+            storeSideBySide(page.stream()
                     .filter(change -> windows.contains(change.window()))
                     .toList());
             page = page.size() < CHANGES_A_PAGE

@@ -90,7 +90,7 @@ final class PostgresSink {
             }
             Schema schema = open(connections.get(0), extent, follow);
             Copier copier = new Copier(api, schema, connections, threads);
-            new Takeover(api, connections.get(0), extent).finish(windows -> copier.copyOnly(windows, first.logTime()));
+            new Takeover(api, connections.get(0), extent).finish(copier::copyOnly);
             Coverage coverage = new Coverage(connections.get(0), schema, extent.settings());
             coverage.hideDroppedSizes();
             coverage.noteIncomplete(extent.history());

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A sink that meets a cluster two restores after its own. */
+/** A sink that meets a cluster that was not restored straight from its own. */
 @Tag("long")
 class SinkTakeoverTest {
     private static final Settings SETTINGS = Settings.of(List.of(2L), 8, 1, 1, 3);
@@ -44,6 +44,33 @@ class SinkTakeoverTest {
 
             assertThat(postgres.sql("SELECT sum FROM s.adjusted_totals")).containsExactly("5");
             assertThat(postgres.sql("SELECT sum FROM s.superseded_totals")).containsExactly("70");
+        }
+    }
+
+    @Test
+    void soundWindowsThatAreNoLongerWantedDoNotStayAside() throws Exception {
+        Settings twoSizes = Settings.of(List.of(2L, 4L), 8, 1, 1, 3);
+        try (TestCluster first = TestCluster.of(3, twoSizes).start()) {
+            Events.send(first, Events.json("t", "calls", 1, Instant.now(), 5));
+            backUpAll(first, "all");
+        }
+        try (Postgres postgres = new Postgres(CHILDREN);
+                TestCluster second = TestCluster.awaitingRestore(twoSizes).start()) {
+            second.done("restore", folder.resolve("all"), "--nothing-lost");
+            sink(second, postgres);
+            assertThat(postgres.sql("SELECT sum FROM s.totals WHERE window_s = 2"))
+                    .containsExactly("5");
+            second.done("sink", "postgres", "--once", "--database", postgres.url(), "--schema", "s", "--window", "4s");
+
+            // As after a second founding, which cannot tell that it shares the window's era.
+            postgres.sql("UPDATE s.feed SET taking_over = true, shared_eras = 0, position = 0 RETURNING 1");
+            sink(second, postgres);
+
+            assertThat(postgres.sql("SELECT sum FROM s.superseded_totals")).isEmpty();
+            assertThat(postgres.sql("SELECT sum FROM s.totals WHERE window_s = 2"))
+                    .containsExactly("5");
+            assertThat(postgres.sql("SELECT sum FROM s.adjusted_totals WHERE window_s = 2"))
+                    .isEmpty();
         }
     }
 
