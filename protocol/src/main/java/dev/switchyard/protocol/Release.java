@@ -1,8 +1,24 @@
 package dev.switchyard.protocol;
 
-/** This build's number, as its jars have it. */
-public final class Release {
-    public static final String NUMBER = "0.4.0";
+/** A build's number, as its jars have it, and the {@linkplain ClusterVersion cluster versions} at which it can run. */
+public record Release(String number, int oldestVersion, int newestVersion) {
+    public static final String NUMBER = "0.5.0";
+    public static final Release THIS = new Release(NUMBER, ClusterVersion.OLDEST, ClusterVersion.NEWEST);
 
-    private Release() {}
+    public boolean supports(int clusterVersion) {
+        return oldestVersion <= clusterVersion && clusterVersion <= newestVersion;
+    }
+
+    public boolean sharesVersionWith(Release other) {
+        return oldestVersion <= other.newestVersion && other.oldestVersion <= newestVersion;
+    }
+
+    /** For messages. */
+    @Override
+    public String toString() {
+        return "release " + number
+                + (oldestVersion == newestVersion
+                        ? " (cluster version " + newestVersion + ")"
+                        : " (cluster versions " + oldestVersion + " to " + newestVersion + ")");
+    }
 }

@@ -9,16 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One message: a four-byte body length, a tag byte, a four-byte call id and the body. A request's tag is its method.
- * The first request is a hello, whose id is the wire version and whose body is the token.
+ * The first request is a hello, whose id is the wire version and whose body is a {@link Hello}.
  *
  * @param body null if it was over the receiver's limit, and was dropped
  */
 record Frame(int tag, int id, @Nullable Bytes body) {
     static final int HEADER_BYTES = 9;
     static final int MAX_BODY_BYTES = 256 * 1024 * 1024;
-    static final int MAX_HELLO_BYTES = 1024;
-    /** "SWY" and the version. Raise it with any change to any message, so that releases which would misread each other never talk. */
-    static final int WIRE_VERSION = 0x53575902;
+    static final int MAX_HELLO_BYTES = 4096;
+    /** "SWY" and the version of frames and hellos. All other messages follow the cluster version, so this need not rise again. */
+    static final int WIRE_VERSION = 0x53575903;
 
     static final int HELLO = 0;
     static final int REPLY = 1;

@@ -1,7 +1,5 @@
 package dev.switchyard.transport;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.transport.RpcException.Kind;
 import io.netty.bootstrap.Bootstrap;
@@ -41,12 +39,15 @@ final class Link {
     /** Charged for each call on top of its body, so that the byte limit also bounds the number of calls. */
     private static final int CALL_OVERHEAD_BYTES = 512;
 
+    /** What a node of release 0.3 or 0.4 answers to a hello of today. */
+    private static final String REFUSAL_BY_OLD_NODE = "the caller and this node are of different releases";
+
     private final EventLoop loop;
     private final String address;
     private final String host;
     private final int port;
     private final HostLookup lookup;
-    private final String token;
+    private final Hello hello;
     private final @Nullable SslContext tls;
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Map<Integer, Call> calls = new LinkedHashMap<>();
@@ -71,14 +72,14 @@ final class Link {
         }
     }
 
-    Link(EventLoop loop, String address, String token, @Nullable SslContext tls, HostLookup.Resolver resolver) {
+    Link(EventLoop loop, String address, Hello hello, @Nullable SslContext tls, HostLookup.Resolver resolver) {
         int colon = address.lastIndexOf(':');
         if (colon < 1 || !address.substring(colon + 1).matches("\\d{1,5}")) {
             throw new IllegalArgumentException("an address must be host:port");
         }
         this.loop = loop;
         this.address = address;
-        this.token = token;
+        this.hello = hello;
         this.tls = tls;
         host = address.substring(0, colon).replace("[", "").replace("]", "");
         // For fault tests, which put a proxy for each pair of nodes on a loopback address of its own.
@@ -197,8 +198,7 @@ final class Link {
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            Bytes hello = Bytes.of(token.getBytes(UTF_8));
-            context.writeAndFlush(Frame.encode(context.alloc(), Frame.HELLO, Frame.WIRE_VERSION, hello));
+            context.writeAndFlush(Frame.encode(context.alloc(), Frame.HELLO, Frame.WIRE_VERSION, hello.encode()));
         }
 
         void send(int id, Call call) {
@@ -228,8 +228,8 @@ final class Link {
                 greeted = true;
                 new LinkedHashMap<>(calls).forEach(this::send);
             } else if (!greeted) {
-                RpcException refusal = Frame.decodeFailure(body);
-                List.copyOf(calls.keySet()).forEach(id -> finish(id, Frame.FAILURE, body));
+                RpcException refusal = nameReleases(Frame.decodeFailure(body));
+                List.copyOf(calls.keySet()).forEach(id -> finish(id, Frame.FAILURE, Frame.encodeFailure(refusal)));
                 drop(String.valueOf(refusal.getMessage()));
             } else if (frame.tag() != Frame.ALIVE) {
                 unusedS = 0;
@@ -237,6 +237,12 @@ final class Link {
             } else if (calls.isEmpty() && ++unusedS >= UNUSED_LIMIT_S) {
                 drop("unused");
             }
+        }
+
+        private RpcException nameReleases(RpcException refusal) {
+            return String.valueOf(refusal.getMessage()).startsWith(REFUSAL_BY_OLD_NODE)
+                    ? new RpcException(refusal.kind(), Hello.mismatch(hello.release(), Hello.BEFORE_CLUSTER_VERSIONS))
+                    : refusal;
         }
 
         private void finish(int id, int tag, Bytes body) {

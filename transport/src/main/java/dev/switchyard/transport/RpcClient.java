@@ -1,6 +1,7 @@
 package dev.switchyard.transport;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.transport.RpcException.Kind;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -15,14 +16,18 @@ import org.jspecify.annotations.Nullable;
 /** Calls {@link RpcServer}s, over one connection for each address. */
 public final class RpcClient implements Rpc {
     private final EventLoopGroup loops;
-    private final String token;
+    private final Hello hello;
     private final @Nullable SslContext tls;
     private final Map<String, Link> links = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     public RpcClient(EventLoopGroup loops, String token, @Nullable SslContext tls) {
+        this(loops, token, tls, Release.THIS);
+    }
+
+    RpcClient(EventLoopGroup loops, String token, @Nullable SslContext tls, Release release) {
         this.loops = loops;
-        this.token = token;
+        hello = new Hello(release, token);
         this.tls = tls;
     }
 
@@ -30,7 +35,7 @@ public final class RpcClient implements Rpc {
     public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
         try {
             Link link = links.computeIfAbsent(
-                    address, key -> new Link(loops.next(), key, token, tls, InetAddress::getByName));
+                    address, key -> new Link(loops.next(), key, hello, tls, InetAddress::getByName));
             if (closed) {
                 link.close();
             }

@@ -18,9 +18,11 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A listening port. Methods may be registered before or after {@link #listen}. */
@@ -41,6 +43,8 @@ public final class RpcServer implements RpcRegistry, AutoCloseable {
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
 
+    private volatile Supplier<OptionalInt> activeVersion = OptionalInt::empty;
+
     /** @param tokens asked for every request, on a network thread, so that a revoked token stops at once. If it cannot tell, it throws the {@link RpcException} that the caller gets. */
     public RpcServer(EventLoopGroup loops, Predicate<String> tokens, int maxRequestBytes, @Nullable SslContext tls) {
         this.loops = loops;
@@ -55,6 +59,11 @@ public final class RpcServer implements RpcRegistry, AutoCloseable {
         if (method <= Frame.HELLO || method > 255 || handlers.putIfAbsent(method, handler) != null) {
             throw new IllegalArgumentException("method " + method + " is taken or out of range");
         }
+    }
+
+    /** From now on, refuses every call from a release that does not support the cluster's version, if that is known. */
+    public void requireVersion(Supplier<OptionalInt> active) {
+        activeVersion = active;
     }
 
     /** Binds, and returns the port. */
@@ -95,7 +104,7 @@ public final class RpcServer implements RpcRegistry, AutoCloseable {
         channel.pipeline()
                 .addLast(new FlushConsolidationHandler(64, true))
                 .addLast(new IdleStateHandler(STALL_S, 1, 0))
-                .addLast(new ServerConnection(handlers, tokens, maxRequestBytes, arriving));
+                .addLast(new ServerConnection(handlers, tokens, () -> activeVersion.get(), maxRequestBytes, arriving));
     }
 
     @Override

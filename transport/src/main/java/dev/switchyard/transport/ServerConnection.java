@@ -1,8 +1,7 @@
 package dev.switchyard.transport;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.transport.RpcException.Kind;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -10,10 +9,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,25 +27,29 @@ final class ServerConnection extends FrameReader {
     /** Needs no room, so that large requests cannot crowd out heartbeats and questions. */
     private static final int SMALL_BYTES = 16 * 1024;
 
-    private static final String OTHER_RELEASE =
-            "the caller and this node are of different releases; all nodes and Java client jars must be of one";
     /** A refused caller tries again many times a second. */
     private static final AtomicLong WARNED_MINUTE = new AtomicLong(Long.MIN_VALUE);
 
     private final Map<Integer, RpcHandler> handlers;
     private final Predicate<String> tokens;
+    private final Supplier<OptionalInt> activeVersion;
     private final int maxRequestBytes;
     private final ByteBudget arriving;
     private int heldBytes;
     private boolean crowdedOut;
-    private @Nullable String token;
+    private @Nullable Hello caller;
     private int openCalls;
 
     ServerConnection(
-            Map<Integer, RpcHandler> handlers, Predicate<String> tokens, int maxRequestBytes, ByteBudget arriving) {
+            Map<Integer, RpcHandler> handlers,
+            Predicate<String> tokens,
+            Supplier<OptionalInt> activeVersion,
+            int maxRequestBytes,
+            ByteBudget arriving) {
         this.arriving = arriving;
         this.handlers = handlers;
         this.tokens = tokens;
+        this.activeVersion = activeVersion;
         this.maxRequestBytes = maxRequestBytes;
     }
 
@@ -58,15 +63,15 @@ final class ServerConnection extends FrameReader {
     }
 
     private void closeIfStranger(ChannelHandlerContext context) {
-        if (token == null) {
+        if (caller == null) {
             context.close();
         }
     }
 
     @Override
     boolean admits(ChannelHandlerContext context, int tag, int id, int length) {
-        if (token != null) {
-            return length <= maxRequestBytes && objection(token) == null && takeRoom(length);
+        if (caller != null) {
+            return length <= maxRequestBytes && objection(caller) == null && takeRoom(length);
         }
         if (tag != Frame.HELLO || length > Frame.MAX_HELLO_BYTES) {
             context.close();
@@ -95,9 +100,9 @@ final class ServerConnection extends FrameReader {
         giveRoom();
         Bytes body = frame.body();
         RpcHandler handler = handlers.get(frame.tag());
-        RpcException objection = token != null && body == null ? objection(token) : null;
-        if (token == null) {
-            greet(context, frame.id(), body == null ? "" : new String(body.array(), UTF_8));
+        RpcException objection = caller != null && body == null ? objection(caller) : null;
+        if (caller == null) {
+            greet(context, frame.id(), body == null ? Bytes.EMPTY : body);
         } else if (crowdedOut) {
             crowdedOut = false;
             fail(context, frame.id(), Kind.UNREACHABLE, "too many large requests are arriving at this node");
@@ -114,22 +119,31 @@ final class ServerConnection extends FrameReader {
         }
     }
 
-    private void greet(ChannelHandlerContext context, int version, String offered) {
-        RpcException objection = objection(offered);
-        if (version != Frame.WIRE_VERSION) {
-            refuseRelease(context, version);
-        } else if (objection == null) {
-            token = offered;
+    private void greet(ChannelHandlerContext context, int wireVersion, Bytes body) {
+        Hello hello = wireVersion == Frame.WIRE_VERSION ? Hello.decode(body) : null;
+        RpcException objection = hello == null
+                ? refuseRelease(Hello.mismatch(Hello.BEFORE_CLUSTER_VERSIONS, Release.THIS))
+                : objection(hello);
+        if (objection == null) {
+            caller = hello;
             context.writeAndFlush(Frame.encode(context.alloc(), Frame.HELLO, Frame.WIRE_VERSION));
-        } else {
-            fail(context, version, objection.kind(), String.valueOf(objection.getMessage()))
-                    .addListener(ChannelFutureListener.CLOSE);
+            return;
         }
+        if (objection.kind() == Kind.FAILED && isFirstThisMinute()) {
+            LOG.warn("Refused {}: {}", context.channel().remoteAddress(), objection.getMessage());
+        }
+        fail(context, wireVersion, objection.kind(), String.valueOf(objection.getMessage()))
+                .addListener(ChannelFutureListener.CLOSE);
     }
 
-    private @Nullable RpcException objection(String offered) {
+    /** Asked for every request, since tokens are revoked and the version rises while connections stay open. */
+    private @Nullable RpcException objection(Hello hello) {
+        String mismatch = hello.mismatch(Release.THIS, activeVersion.get());
+        if (mismatch != null) {
+            return refuseRelease(mismatch);
+        }
         try {
-            return tokens.test(offered)
+            return tokens.test(hello.token())
                     ? null
                     : new RpcException(Kind.DENIED, "the token is unknown or revoked, or may not use this port");
         } catch (RpcException cannotTell) {
@@ -137,13 +151,14 @@ final class ServerConnection extends FrameReader {
         }
     }
 
-    /** Not as {@link Kind#DENIED}, for which a client of release 0.2 blames its token and drops the message. */
-    private void refuseRelease(ChannelHandlerContext context, int version) {
+    /** Not as {@link Kind#DENIED}, for which a client blames its token. */
+    private static RpcException refuseRelease(String why) {
+        return new RpcException(Kind.FAILED, why);
+    }
+
+    private static boolean isFirstThisMinute() {
         long minute = TimeUnit.NANOSECONDS.toMinutes(System.nanoTime());
-        if (WARNED_MINUTE.getAndSet(minute) != minute) {
-            LOG.warn("Refused {}: {}", context.channel().remoteAddress(), OTHER_RELEASE);
-        }
-        fail(context, version, Kind.FAILED, OTHER_RELEASE).addListener(ChannelFutureListener.CLOSE);
+        return WARNED_MINUTE.getAndSet(minute) != minute;
     }
 
     private void serve(ChannelHandlerContext context, int id, RpcHandler handler, Bytes body) {
@@ -195,7 +210,7 @@ final class ServerConnection extends FrameReader {
         if (idle == IdleState.READER_IDLE && heldBytes > 0) {
             context.close();
         } else if (idle == IdleState.WRITER_IDLE
-                && token != null
+                && caller != null
                 && context.channel().isWritable()) {
             context.writeAndFlush(Frame.encode(context.alloc(), Frame.ALIVE, 0), context.voidPromise());
         }

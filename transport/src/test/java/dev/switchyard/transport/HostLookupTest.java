@@ -3,6 +3,7 @@ package dev.switchyard.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Release;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -64,7 +65,7 @@ class HostLookupTest {
     }
 
     private Link link(String host) {
-        return new Link(network.loops().next(), host + ":" + port, "token", null, name -> {
+        return new Link(network.loops().next(), host + ":" + port, new Hello(Release.THIS, "token"), null, name -> {
             asked.add(name);
             if (answers) {
                 return InetAddress.getLoopbackAddress();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,15 +15,19 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RpcTest {
     private static final Duration PATIENT = Duration.ofSeconds(30);
@@ -64,8 +70,12 @@ class RpcTest {
         while (stalled.size() < RpcServer.ARRIVING_REQUESTS) {
             Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
             stalled.add(socket);
-            ByteBuffer frames = ByteBuffer.allocate(2 * Frame.HEADER_BYTES + 6);
-            frames.putInt(6).put((byte) Frame.HELLO).putInt(Frame.WIRE_VERSION).put("secret".getBytes(UTF_8));
+            byte[] hello = new Hello(Release.THIS, "secret").encode().copy();
+            ByteBuffer frames = ByteBuffer.allocate(2 * Frame.HEADER_BYTES + hello.length);
+            frames.putInt(hello.length)
+                    .put((byte) Frame.HELLO)
+                    .putInt(Frame.WIRE_VERSION)
+                    .put(hello);
             frames.putInt(LIMIT_BYTES).put((byte) ECHO).putInt(1);
             socket.getOutputStream().write(frames.array());
             assertThat(socket.getInputStream().readNBytes(Frame.HEADER_BYTES)).hasSize(Frame.HEADER_BYTES);
@@ -124,15 +134,42 @@ class RpcTest {
         }
     }
 
-    @Test
-    void theReleaseBeforeIsRefusedAndToldWhy() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0x53575901, 0x53575902})
+    void releasesUpTo04AreRefusedWithBothReleasesNamed(int wireVersion) throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             ByteBuffer hello = ByteBuffer.allocate(Frame.HEADER_BYTES + 6);
-            hello.putInt(6).put((byte) Frame.HELLO).putInt(0x53575901).put("secret".getBytes(UTF_8));
+            hello.putInt(6).put((byte) Frame.HELLO).putInt(wireVersion).put("secret".getBytes(UTF_8));
             socket.getOutputStream().write(hello.array());
-            byte[] reply = socket.getInputStream().readAllBytes();
-            assertThat(reply[Integer.BYTES]).isEqualTo((byte) Frame.FAILURE);
-            assertThat(new String(reply, UTF_8)).contains("different releases");
+            byte[] header = socket.getInputStream().readNBytes(Frame.HEADER_BYTES);
+            assertThat(header[Integer.BYTES]).isEqualTo((byte) Frame.FAILURE);
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("release 0.4 or earlier", "release " + Release.NUMBER);
+        }
+    }
+
+    @Test
+    void aReleaseThatSharesNoVersionIsRefusedWithBothReleasesNamed() {
+        Release later = new Release("9.0.0", ClusterVersion.NEWEST + 1, ClusterVersion.NEWEST + 2);
+        try (RpcClient other = new RpcClient(network.loops(), "secret", null, later)) {
+            assertThatThrownBy(
+                            () -> other.call("127.0.0.1:" + port, ECHO, PATIENT).join())
+                    .hasMessageContainingAll("release 9.0.0", "release " + Release.NUMBER);
+        }
+    }
+
+    @Test
+    void aRiseOfTheVersionEndsTheCallsOfAnOpenConnectionThatLacksIt() {
+        AtomicInteger active = new AtomicInteger(ClusterVersion.NEWEST);
+        server.requireVersion(() -> OptionalInt.of(active.get()));
+        Release next = new Release("9.0.0", ClusterVersion.NEWEST, ClusterVersion.NEWEST + 1);
+        try (RpcClient newer = new RpcClient(network.loops(), "secret", null, next)) {
+            newer.call("127.0.0.1:" + port, ECHO, PATIENT).join();
+            call(ECHO).join();
+            active.incrementAndGet();
+            newer.call("127.0.0.1:" + port, ECHO, PATIENT).join();
+            assertThatThrownBy(() -> call(ECHO).join())
+                    .hasMessageContainingAll("release " + Release.NUMBER, "upgrade the caller");
         }
     }
 
