@@ -87,8 +87,15 @@ public sealed interface Change {
      * A guarded window differs from the base's.
      *
      * @param holdsCopies false in older entries, which left windows with copies of the candidate's own rows free to seal
+     * @param keepsBuild whether the candidate has moved on, so that only the guard's windows change; null in older entries
      */
-    record Repair(long revision, GuardTerms guard, String reason, Map<String, Long> sealedS, boolean holdsCopies)
+    record Repair(
+            long revision,
+            GuardTerms guard,
+            String reason,
+            Map<String, Long> sealedS,
+            boolean holdsCopies,
+            @Nullable Boolean keepsBuild)
             implements Change {}
 
     /**

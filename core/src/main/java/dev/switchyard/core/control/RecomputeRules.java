@@ -79,7 +79,7 @@ final class RecomputeRules {
             new RampRules(state, actor).rollback(repair.reason());
         } else {
             state.note(actor, "repair", repair.reason(), null);
-            if (state.isUpgraded() && (hasMovedOn(terms) || recomputes().hasCopiesOfOlderBuild(terms, state.config))) {
+            if (state.isUpgraded() && (keepsBuild(repair) || recomputes().hasCopiesOfOlderBuild(terms, state.config))) {
                 copies().repair(terms, repair.sealedS(), state.logKeptAfterS());
                 return;
             }
@@ -94,22 +94,10 @@ final class RecomputeRules {
         hold(terms.candidate(), build.id(), terms.base(), scope, 0);
     }
 
-    /** Whether an operator has since given the candidate other code or another ramp, which an old guard must not undo. */
-    private boolean hasMovedOn(GuardTerms terms) {
-        JobVersion candidate = VersionRules.deployed(state.config, terms.candidate());
-        Recomputes known = recomputes();
-        long ended = known.lastEpochOf(terms);
-        boolean rebuilt = state.trail(Long.MAX_VALUE, Integer.MAX_VALUE).stream()
-                .dropWhile(entry -> entry.epoch() == null || entry.epoch() <= ended)
-                .anyMatch(entry ->
-                        entry.action().equals("patch") && entry.detail().startsWith(candidate.name() + " "));
-        boolean adopted = known.ordersAfter(terms.number(), LedgerOrder.Kind.HOLD, candidate.name()).stream()
-                .anyMatch(hold -> terms.base().equals(hold.like())
-                        && hold.build().equals(candidate.build().id())
-                        && !hold.repairsOnly());
-        return candidate.trial() != null
-                || (!runsCodeOf(terms.base(), candidate.build())
-                        && ((rebuilt && !adopted) || known.isRampedAgain(terms)));
+    private boolean keepsBuild(Change.Repair repair) {
+        return repair.keepsBuild() != null
+                ? repair.keepsBuild()
+                : new LaterChanges(state, repair.guard()).asOfRelease04();
     }
 
     /** From now on the ledger takes commits only from this build of the version, or a later one. */

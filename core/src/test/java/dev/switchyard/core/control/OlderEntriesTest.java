@@ -88,7 +88,7 @@ class OlderEntriesTest {
         GuardTerms guard = newest().guard();
         state.apply(new Change.JarChunk(JOB.jarSha256(), 0, 2));
 
-        state.apply(new Change.Repair(revision(), guard, "it differs", Map.of(), false));
+        state.apply(new Change.Repair(revision(), guard, "it differs", Map.of(), false, null));
 
         assertThat(state.config().ramp().phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(state.config().builds().get("v2").jarSha256()).isEqualTo(JOB.jarSha256());
@@ -143,7 +143,7 @@ class OlderEntriesTest {
         state.apply(new Change.Upgrade());
         state.apply(new Change.Fence("v2", build));
 
-        state.apply(new Change.Repair(revision(), guard, "it differs", Map.of(), false));
+        state.apply(new Change.Repair(revision(), guard, "it differs", Map.of(), false, null));
 
         assertThat(state.config().builds().get("v2").settings()).isEmpty();
     }
@@ -192,7 +192,7 @@ class OlderEntriesTest {
 
         // The rollback comes first, and then the unknown version.
         GuardTerms unknown = new GuardTerms(before.number(), "v9", "v1", 0, List.of());
-        state.apply(new Change.Repair(revision(), unknown, "it differs", Map.of(), false));
+        state.apply(new Change.Repair(revision(), unknown, "it differs", Map.of(), false, null));
 
         assertThat(newest()).isEqualTo(before);
         assertThat(state.config()).isEqualTo(config);

@@ -4,6 +4,7 @@ import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.GuardedLog;
 import dev.switchyard.core.control.JobVersion;
+import dev.switchyard.core.control.LaterChanges;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
@@ -63,13 +64,21 @@ final class RepairDriver {
                 .filter(terms -> known.hasCopiesOfOlderBuild(terms, state.config)
                         && !known.isUnderWay(terms.candidate(), ledger.epoch(), ledger.sealing()))
                 .findFirst()
-                .map(terms -> new Change.Repair(
-                        state.config.revision(),
+                .map(terms -> repairEntry(
                         terms,
                         "%s has been patched since %s's windows took its rows"
                                 .formatted(terms.base(), terms.candidate()),
-                        ledger.sealing().sealedOf(terms.candidate()),
-                        true));
+                        ledger));
+    }
+
+    private Change repairEntry(GuardTerms terms, String reason, LedgerSummary ledger) {
+        return new Change.Repair(
+                state.config.revision(),
+                terms,
+                reason,
+                ledger.sealing().sealedOf(terms.candidate()),
+                true,
+                new LaterChanges(state, terms).hasMovedOn());
     }
 
     /** No node has seen more windows sealed than the hold lets seal, so none has trimmed what the rest need. */
@@ -94,16 +103,16 @@ final class RepairDriver {
 
     /** If the repair must wait, the rollback does not. The windows that differ do not seal meanwhile. */
     private Optional<Change> repair(GuardTerms terms, String reason, Recomputes known, LedgerSummary ledger) {
-        long revision = state.config.revision();
         boolean waits = known.activeGuards(ledger.sealing().sealedOf(terms.candidate())).stream()
                 .anyMatch(other -> other.base().equals(terms.candidate()) && cannotHoldCopies(other, known, ledger));
-        if (!waits) {
+        if (Recomputes.guardsPresentRamp(terms, state.config)) {
             return Optional.of(
-                    new Change.Repair(revision, terms, reason, ledger.sealing().sealedOf(terms.candidate()), true));
+                    waits ? new Change.Abort(state.config.revision(), reason) : repairEntry(terms, reason, ledger));
         }
-        return Recomputes.guardsPresentRamp(terms, state.config)
-                ? Optional.of(new Change.Abort(revision, reason))
-                : Optional.empty();
+        // Until a patch has loaded or been refused, nobody knows whether the bad build stays.
+        JobVersion candidate = state.config.version(terms.candidate());
+        boolean loading = candidate != null && candidate.trial() != null;
+        return waits || loading ? Optional.empty() : Optional.of(repairEntry(terms, reason, ledger));
     }
 
     /** Whether the guard's windows have copies of its base's rows, and a patch of that base would be refused for them. */

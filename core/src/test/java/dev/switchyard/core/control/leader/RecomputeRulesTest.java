@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.LaterChanges;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.leader.Status.Phase;
@@ -66,6 +67,52 @@ class RecomputeRulesTest {
         assertThat(known().hold("v1")).isNull();
     }
 
+    /** Leaves v2 with most buckets and a bad build, and a guard whose windows have yet to seal. */
+    private void completeABadRampAndBeginAnother() {
+        rig.deployed("v3");
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "1000"), null));
+        rig.runUntil(() -> rig.state.timeS() % 60 == 20);
+        rig.done(PLAN);
+        rig.runUntil(() -> rig.ramp().phase() == Phase.COMPLETE);
+        rig.done(Command.RampSet.of("v3", 1, Command.By.BUCKETS));
+    }
+
+    private Map<String, String> settingsOnceRepaired() {
+        rig.differingShare = 0.9;
+        rig.runUntil(() -> known().lastOrder("v2") != null);
+        return rig.state.config().builds().get("v2").settings();
+    }
+
+    @Test
+    void aRefusedPatchDoesNotKeepAnOldGuardFromReplacingTheBadBuild() {
+        completeABadRampAndBeginAnother();
+        failTrialsOn(".*");
+        rig.refused(new Command.Patch("v2", null, Map.of("scale", "abc"), null));
+
+        assertThat(settingsOnceRepaired()).isEmpty();
+    }
+
+    @Test
+    void norDoesOneThatIsStillLoadingWhenTheDifferenceShows() {
+        completeABadRampAndBeginAnother();
+        rig.worker = (node, ok) ->
+                new WorkerReport(ok.lane(), ok.build(), !ok.lane().version().endsWith("trial"), null, 0, List.of(), 0);
+        rig.send(new Command.Patch("v2", null, Map.of("scale", "abc"), null));
+        rig.differingShare = 0.9;
+        rig.run(3);
+        failTrialsOn(".*");
+
+        assertThat(settingsOnceRepaired()).isEmpty();
+    }
+
+    @Test
+    void anOldGuardLeavesAVersionTheBuildThatItWasGivenSince() {
+        completeABadRampAndBeginAnother();
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
+
+        assertThat(settingsOnceRepaired()).containsEntry("scale", "2");
+    }
+
     @Test
     void aRepairThatTheLogCutShortDoesNotPassForARecompute() {
         rig.done(new Command.SetRetention(5L, Map.of()));
@@ -75,7 +122,7 @@ class RecomputeRulesTest {
         rig.runUntil(() -> rig.ramp().percent() == 50);
         GuardTerms guard = known().guards().get(0);
         Map<String, Long> sealedS = Map.of("v1", rig.state.timeS(), "v2", rig.state.timeS());
-        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS, true));
+        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS, true, false));
         rig.run(2);
 
         assertThat(known().lastOrder("v2").reach().sparesBackfills()).isTrue();
@@ -136,7 +183,13 @@ class RecomputeRulesTest {
 
     private void beginRepair(GuardTerms guard) {
         Map<String, Long> sealedS = Map.of("v1", rig.state.timeS(), "v2", rig.state.timeS());
-        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS, true));
+        rig.state.apply(new Change.Repair(
+                rig.state.config().revision(),
+                guard,
+                "it differs",
+                sealedS,
+                true,
+                new LaterChanges(rig.state, guard).hasMovedOn()));
         assertThat(known().hold("v2").repairsOnly()).isTrue();
     }
 
