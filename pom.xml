@@ -8,6 +8,7 @@
   <name>Switchyard</name>
   <description>Ramps a new version of a stateful stream job while windowed totals stay exact.</description>
   <modules>
+    <module>test-support</module>
     <module>job-api</module>
     <module>protocol</module>
     <module>transport</module>

@@ -91,6 +91,8 @@ final class SegmentWriter implements AutoCloseable {
         if (file == null) {
             return;
         }
+        sync();
+        file.truncate(length());
         close();
         Path path = folder.resolve(LogFolder.openName(first));
         if (next == first) {
@@ -124,9 +126,11 @@ final class SegmentWriter implements AutoCloseable {
     private void write(FileChannel to) throws IOException {
         int end = buffer.position();
         int whole = end - end % BLOCK_BYTES;
-        buffer.put(ZEROS, 0, Math.floorMod(-end, BLOCK_BYTES)).flip();
-        while (buffer.hasRemaining()) {
-            to.write(buffer, bufferStart + buffer.position());
+        ByteBuffer blocks = buffer.duplicate()
+                .put(ZEROS, 0, Math.floorMod(-end, BLOCK_BYTES))
+                .flip();
+        while (blocks.hasRemaining()) {
+            to.write(blocks, bufferStart + blocks.position());
         }
         buffer.limit(end).position(whole).compact();
         bufferStart += whole;
@@ -136,15 +140,13 @@ final class SegmentWriter implements AutoCloseable {
         return ByteBuffer.allocateDirect(bytes + 2 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
     }
 
+    /** It changes nothing in the file, since after a failure only the file knows where its entries end. */
     @Override
     public void close() throws IOException {
-        try (FileChannel closing = file) {
-            sync();
-            if (closing != null) {
-                closing.truncate(length());
-            }
-        } finally {
-            file = null;
+        FileChannel closing = file;
+        file = null;
+        if (closing != null) {
+            closing.close();
         }
     }
 }

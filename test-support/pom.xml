@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.switchyard</groupId>
+    <artifactId>switchyard-parent</artifactId>
+    <version>0.5.0</version>
+  </parent>
+  <artifactId>switchyard-test-support</artifactId>
+  <description>What the tests of several modules share. No release contains it.</description>
+</project>
