@@ -4,6 +4,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Calls whichever node leads a group. */
 public interface GroupCaller {
@@ -12,4 +13,15 @@ public interface GroupCaller {
      * new leader if the first one dies, freezes or is deposed. Handlers on other replicas fail with {@code NOT_LEADER}.
      */
     CompletableFuture<Bytes> call(GroupId group, int method, Duration timeout, Bytes... body);
+
+    /** The clock by which its timeouts run. The simulator has its own. */
+    default long nowMs() {
+        return System.nanoTime() / 1_000_000;
+    }
+
+    /** Completes after that long by the same clock, on a thread that must not block. */
+    default CompletableFuture<Void> pause(long spanMs) {
+        return CompletableFuture.runAsync(
+                () -> {}, CompletableFuture.delayedExecutor(spanMs, TimeUnit.MILLISECONDS, Runnable::run));
+    }
 }

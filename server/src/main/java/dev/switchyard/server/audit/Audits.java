@@ -56,7 +56,7 @@ public final class Audits {
 
     /** Lets other nodes' audits use the partitions that this node leads. */
     public void serve(RpcRegistry peerPort, Partitions partitions) {
-        Replays.serve(peerPort, partitions);
+        LogQuestions.serve(peerPort, new NodeLogs(partitions));
     }
 
     public Route route() {

@@ -35,7 +35,7 @@ public final class LogForMending {
     private long staleAfterS = Long.MAX_VALUE;
     private long askAtMs = Long.MIN_VALUE;
 
-    LogForMending(Supplier<CompletableFuture<LedgerSummary>> ledger, LongSupplier nowMs) {
+    public LogForMending(Supplier<CompletableFuture<LedgerSummary>> ledger, LongSupplier nowMs) {
         this.ledger = ledger;
         this.nowMs = nowMs;
     }

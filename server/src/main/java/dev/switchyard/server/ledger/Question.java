@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether the answer is the one that the caller would wait for
  * @param finisher chooses where the answer's second part runs; null if that is too quick to be worth a thread
  */
-record Question(
+public record Question(
         Function<LedgerReads, Supplier<Bytes>> answer,
         @Nullable Offer offer,
         Predicate<LedgerReads> settled,

@@ -10,13 +10,11 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.LedgerWire.RowsQuery;
 import dev.switchyard.server.ledger.LedgerWire.WindowsQuery;
-import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.transport.RpcException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** One read of consecutive windows: what the root says of them, and their rows from it or from the shards. */
@@ -51,7 +49,7 @@ final class WindowFetch {
                 waitMs,
                 sink.takesManyPages(),
                 sink.addsWindowsUp() && count > 1);
-        return ask(query, Loop.nowMs() + waitMs + LedgerCalls.PATIENCE.toMillis())
+        return ask(query, calls.caller().nowMs() + waitMs + LedgerCalls.PATIENCE.toMillis())
                 .thenCompose(reads -> {
                     done.addAll(reads);
                     return of(first, count, 0);
@@ -90,13 +88,10 @@ final class WindowFetch {
     }
 
     private CompletableFuture<List<WindowRead>> askAgain(WindowsQuery query, long untilMs) {
-        if (Loop.nowMs() >= untilMs) {
+        if (calls.caller().nowMs() >= untilMs) {
             throw new RpcException(RpcException.Kind.NO_REPLY, "a shard of the ledger is out of step with its root");
         }
-        return CompletableFuture.supplyAsync(
-                        () -> ask(query, untilMs),
-                        CompletableFuture.delayedExecutor(RETRY_MS, TimeUnit.MILLISECONDS, Runnable::run))
-                .thenCompose(reads -> reads);
+        return calls.caller().pause(RETRY_MS).thenCompose(paused -> ask(query, untilMs));
     }
 
     private CompletableFuture<List<WindowRead>> followShards(

@@ -7,21 +7,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Which events an earlier cluster may have counted. A backup holds no identities, so only their times can tell. */
-final class Inheritance {
+public final class Inheritance {
     private final Charter charter;
     private final Supplier<Timeline> timeline;
     private final Supplier<CompletableFuture<Optional<Long>>> ledger;
     private volatile Optional<Long> restoredThroughS = Optional.empty();
 
     /** @param ledger the latest time of any event that the restore has brought; empty while that is awaited */
-    Inheritance(Charter charter, Supplier<Timeline> timeline, Supplier<CompletableFuture<Optional<Long>>> ledger) {
+    public Inheritance(
+            Charter charter, Supplier<Timeline> timeline, Supplier<CompletableFuture<Optional<Long>>> ledger) {
         this.charter = charter;
         this.timeline = timeline;
         this.ledger = ledger;
     }
 
     /** Until the ledger has said better, the old cluster may have counted any event that it could have accepted. */
-    long throughS() {
+    public long throughS() {
         if (!charter.awaitsRestore()) {
             return Long.MIN_VALUE;
         }
@@ -33,7 +34,7 @@ final class Inheritance {
     }
 
     /** Completes once {@link #throughS} is as early as can be known now. It fails if the ledger does not answer. */
-    CompletableFuture<Void> learn() {
+    public CompletableFuture<Void> learn() {
         return !charter.awaitsRestore() || restoredThroughS.isPresent()
                 ? CompletableFuture.completedFuture(null)
                 : ledger.get().thenAccept(told -> told.ifPresent(throughS -> restoredThroughS = told));

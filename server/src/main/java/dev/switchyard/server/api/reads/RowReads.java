@@ -90,12 +90,18 @@ public final class RowReads implements AutoCloseable {
 
     private final LedgerClient ledger;
     private final RowFiles files;
-    private final Readers renderers = Readers.start("http-render", Pools.THREADS);
+    private final Readers renderers;
     private final ReadLimiter small;
     private final ReadLimiter large;
     private final ReadLimiter room;
 
     public RowReads(LedgerClient ledger, RowFiles files, MemoryAccount account) {
+        this(ledger, files, account, Readers.start("http-render", Pools.THREADS));
+    }
+
+    /** It closes the renderers. */
+    public RowReads(LedgerClient ledger, RowFiles files, MemoryAccount account, Readers renderers) {
+        this.renderers = renderers;
         this.ledger = ledger;
         this.files = files;
         long turns = Math.max(3, Math.min(24, account.limitBytes() / SMALL_READ_BYTES));

@@ -1,0 +1,26 @@
+package dev.switchyard.server.audit;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.partition.Replay;
+import java.time.Duration;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+
+/** The input logs that one machine leads, as {@link LogQuestions} needs them. The simulator has its own. */
+public interface LedLogs {
+    boolean leads(int log);
+
+    /** Fails unless the log holds every event from this time on. */
+    CompletableFuture<Void> requireLogFrom(int log, long timeS);
+
+    /** Whether the ledger gets, within that time, every backfill that is in the log now; or those of one bucket. */
+    CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience);
+
+    /** Likewise for all the buckets that are not held at an event on which the job fails. */
+    CompletableFuture<Boolean> hasPassed(int log, Duration patience);
+
+    /** @param logs how many the asker knows of */
+    CompletableFuture<Long> dueS(int log, int logs);
+
+    CompletableFuture<Bytes> replay(Replay replay, Duration patience);
+}

@@ -1,0 +1,78 @@
+package dev.switchyard.server.audit;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.server.ledger.BackfillBacklog;
+import dev.switchyard.server.ledger.LogDues;
+import dev.switchyard.server.partition.Replay;
+import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcRegistry;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+
+/** How a log's leader answers what restating, invoices and backups ask of it. */
+public final class LogQuestions {
+    private LogQuestions() {}
+
+    public static void serve(RpcRegistry peerPort, LedLogs logs) {
+        peerPort.register(Replays.RECOMPUTE, body -> recompute(decode(body, Replay.class), logs));
+        peerPort.register(Replays.PREPARE, body -> prepare(decode(body, Replays.Preparation.class), logs));
+        peerPort.register(BackfillBacklog.METHOD, body -> recorded(new Decoder(body), logs));
+        peerPort.register(LogDues.METHOD, body -> due(new Decoder(body), logs));
+    }
+
+    private static <T> T decode(Bytes body, Class<T> type) {
+        return new Decoder(body)
+                .expectFormat(Replays.FORMAT, "a replay request")
+                .getJson(type);
+    }
+
+    private static CompletableFuture<Bytes> recompute(Replay replay, LedLogs logs) {
+        requireLeading(logs, replay.partition());
+        return logs.replay(replay, Replays.PATIENCE);
+    }
+
+    private static CompletableFuture<Bytes> prepare(Replays.Preparation order, LedLogs logs) {
+        int log = order.partition();
+        requireLeading(logs, log);
+        return logs.requireLogFrom(log, order.fromS())
+                .thenCompose(held -> order.passesHeld()
+                        ? logs.hasPassed(log, Replays.BACKFILL_PATIENCE)
+                        : logs.hasRecorded(log, OptionalInt.empty(), Replays.BACKFILL_PATIENCE))
+                .thenApply(recorded -> {
+                    if (!recorded) {
+                        requireLeading(logs, log);
+                        throw new RpcException(
+                                RpcException.Kind.FAILED,
+                                "log " + log
+                                        + " has backfilled events that are not adjustments yet; status shows if a version is stuck");
+                    }
+                    return Bytes.EMPTY;
+                });
+    }
+
+    private static CompletableFuture<Bytes> recorded(Decoder in, LedLogs logs) {
+        int log = in.getInt();
+        requireLeading(logs, log);
+        return logs.hasRecorded(
+                        log, in.hasMore() ? OptionalInt.of(in.getInt()) : OptionalInt.empty(), BackfillBacklog.PATIENCE)
+                .thenApply(recorded -> new Encoder().putBoolean(recorded).bytes());
+    }
+
+    private static CompletableFuture<Bytes> due(Decoder in, LedLogs logs) {
+        int log = in.getInt();
+        int count = in.getInt();
+        requireLeading(logs, log);
+        return logs.hasRecorded(log, OptionalInt.empty(), BackfillBacklog.PATIENCE)
+                .thenCompose(recorded ->
+                        recorded ? logs.dueS(log, count) : CompletableFuture.completedFuture(LogDues.UNKNOWN))
+                .thenApply(dueS -> new Encoder().putVarint(dueS).bytes());
+    }
+
+    private static void requireLeading(LedLogs logs, int log) {
+        if (!logs.leads(log)) {
+            throw new RpcException(RpcException.Kind.NOT_LEADER, "this node does not lead the log");
+        }
+    }
+}

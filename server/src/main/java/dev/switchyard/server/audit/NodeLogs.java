@@ -1,0 +1,49 @@
+package dev.switchyard.server.audit;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.partition.Partitions;
+import dev.switchyard.server.partition.Replay;
+import java.time.Duration;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The logs that this node leads. */
+record NodeLogs(Partitions partitions) implements LedLogs {
+    @Override
+    public boolean leads(int log) {
+        return partitions.leads(log);
+    }
+
+    @Override
+    public CompletableFuture<Void> requireLogFrom(int log, long timeS) {
+        return partitions.requireLogFrom(log, timeS);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience) {
+        return within(patience, partitions.whenRecorded(log, bucket));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasPassed(int log, Duration patience) {
+        return within(patience, partitions.whenPassed(log));
+    }
+
+    private static CompletableFuture<Boolean> within(Duration patience, CompletableFuture<Void> awaited) {
+        return awaited.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS).handle((done, timeout) -> timeout == null);
+    }
+
+    @Override
+    public CompletableFuture<Long> dueS(int log, int logs) {
+        return partitions.dueS(log, logs);
+    }
+
+    @Override
+    public CompletableFuture<Bytes> replay(Replay replay, Duration patience) {
+        CompletableFuture<Bytes> rows =
+                new CompletableFuture<Bytes>().orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
+        partitions.recompute(replay, rows);
+        return rows;
+    }
+}

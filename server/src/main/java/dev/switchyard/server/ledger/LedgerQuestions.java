@@ -1,0 +1,156 @@
+package dev.switchyard.server.ledger;
+
+import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.core.ledger.LedgerReads;
+import dev.switchyard.core.ledger.Offer;
+import dev.switchyard.core.ledger.ShardReport;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowScan;
+import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.server.ledger.LedgerWire.ChangesQuery;
+import dev.switchyard.server.ledger.LedgerWire.RowsQuery;
+import dev.switchyard.server.ledger.LedgerWire.WindowsQuery;
+import dev.switchyard.server.runtime.Readers;
+import dev.switchyard.transport.RpcRegistry;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** What each of the ledger's methods asks of a group's leader. A node and the simulator differ only in how they ask it. */
+public final class LedgerQuestions {
+    /** Puts a question to this machine's replica of a group, and fails unless that leads. */
+    @FunctionalInterface
+    public interface Leaders {
+        CompletableFuture<Bytes> ask(GroupId group, Question question);
+    }
+
+    final PagedReplies pages = new PagedReplies();
+    private final Leaders leaders;
+
+    public LedgerQuestions(Leaders leaders) {
+        this.leaders = leaders;
+    }
+
+    public void serve(RpcRegistry peerPort) {
+        serve(peerPort, LedgerWire.COMMIT, LedgerQuestions::commit);
+        AdjustmentQuestions.byMethod().forEach((method, parse) -> serve(peerPort, method, parse));
+        serve(peerPort, LedgerWire.REPORT, in -> report(in.getJson(ShardReport.class)));
+        serve(peerPort, LedgerWire.WINDOWS, in -> windows(WindowsQuery.read(in)));
+        serve(peerPort, LedgerWire.SHARD_ROWS, in -> shardRows(in.getJson(RowsQuery.class)));
+        serve(peerPort, LedgerWire.NEXT_PAGE, in -> nextPage(in.getFixed()));
+        serve(peerPort, LedgerWire.CHANGES, in -> changes(in.getJson(ChangesQuery.class)));
+        serve(peerPort, LedgerWire.OWNERS, in -> owners(in.getJson(Window.class)));
+        serve(peerPort, LedgerWire.TRAFFIC, in -> json(LedgerReads::traffic));
+        serve(peerPort, LedgerWire.SUMMARY, in -> json(LedgerReads::summary));
+        serve(
+                peerPort,
+                LedgerWire.HISTORY,
+                in -> json(reads -> reads.history().stream().toList()));
+        serve(
+                peerPort,
+                LedgerWire.INHERITED,
+                in -> json(reads -> reads.inheritedThroughS().stream().toList()));
+        serve(peerPort, LedgerWire.BACKUP_FRAMES, in -> backupFrames(in.getVarint(), in.getVarint()));
+        serve(
+                peerPort,
+                LedgerWire.RESTORE,
+                in -> json(LedgerReads::restoreProgress).after(Offer.of(RestoreSlice.read(in))));
+    }
+
+    private void serve(RpcRegistry port, int method, Function<Decoder, Question> parse) {
+        port.register(method, body -> {
+            Decoder in = new Decoder(body);
+            return leaders.ask(LedgerWire.addressee(in), parse.apply(in));
+        });
+    }
+
+    private static Question report(ShardReport report) {
+        return Question.of(reads -> Json.encode(reads.standing(report.shard()))).after(Offer.of(report));
+    }
+
+    private Question shardRows(RowsQuery query) {
+        return Question.inTwoParts(
+                        reads -> {
+                            List<Supplier<WindowScan>> rows = reads.shardRowsLater(query.windows(), query.rows());
+                            return () -> pages.page(
+                                    WindowItems.of(List.of(), query.summed() ? WindowSums.inLast(rows) : rows),
+                                    query.manyPages());
+                        },
+                        threads -> threads.of(query.manyPages()))
+                .settledIf(reads -> true);
+    }
+
+    private Question nextPage(long ticket) {
+        return Question.inTwoParts(reads -> () -> pages.next(ticket), Readers::bulk)
+                .settledIf(reads -> true);
+    }
+
+    private static Question commit(Decoder in) {
+        List<Integer> partitions = in.getList(Decoder::getInt);
+        return Question.of(reads -> {
+                    Encoder out = new Encoder();
+                    return out.putList(
+                                    partitions,
+                                    partition -> reads.cursors(partition).write(out))
+                            .bytes();
+                })
+                .after(Offer.of(in.getList(Commit::read)));
+    }
+
+    private Question windows(WindowsQuery query) {
+        List<Window> windows = LongStream.range(0, query.count())
+                .mapToObj(i -> new Window(
+                        query.first().sizeS(),
+                        query.first().startS() + i * query.first().sizeS()))
+                .toList();
+        Selection wanted = query.rows();
+        return Question.inTwoParts(
+                        reads -> {
+                            List<Optional<Epoch>> owners =
+                                    windows.stream().map(reads::owners).toList();
+                            List<Supplier<WindowScan>> rows = windows.stream()
+                                    .map(window -> reads.windowLater(window, wanted, query.count() == 1))
+                                    .toList();
+                            return () -> pages.page(
+                                    WindowItems.of(owners, query.summed() ? WindowSums.inLast(rows) : rows),
+                                    query.manyPages());
+                        },
+                        wanted.equals(Selection.NONE) ? null : threads -> threads.of(query.manyPages()))
+                .after(null)
+                .settledIf(reads -> windows.stream().allMatch(reads::isSealed))
+                .waitingFor(reads -> reads.isFinal(query.first()), query.waitMs());
+    }
+
+    private static Question changes(ChangesQuery query) {
+        Question page = json(reads -> reads.changes(query.afterPosition(), query.limit()))
+                .waitingFor(
+                        reads -> reads.position() > query.afterPosition()
+                                && !reads.changes(query.afterPosition(), 1).isEmpty(),
+                        query.waitMs());
+        return ForeignPosition.refusedIn(page, query.afterPosition(), LedgerReads::position);
+    }
+
+    private static Question backupFrames(long afterPosition, long throughPosition) {
+        return Question.inTwoParts(reads -> reads.backupFrames(afterPosition, throughPosition), Readers::bulk);
+    }
+
+    /** The value must never change, as another thread encodes it. */
+    private static Question json(Function<LedgerReads, Object> value) {
+        return Question.inTwoParts(value.andThen(taken -> () -> Json.encode(taken)), Readers::prompt);
+    }
+
+    private static Question owners(Window window) {
+        return Question.of(reads -> Json.encode(reads.owners(window).stream().toList()))
+                .settledIf(reads -> reads.owners(window).isPresent());
+    }
+}
