@@ -23,7 +23,6 @@ Starting from the slowest clock was the other way, but one clock in 1970 would t
 
 **A gap in that.** The dispute was only in one leader's memory, as a tester of the fix, a model, showed. Now a founder that any leader has heard must be heard by the present one too.
 
-**Left.** If all clocks are equally fast at the founding, no node has any evidence. To wait for a synchronized kernel would stop every first start in a container.
-`system-tests/known-issues/all_clocks_fast_at_the_founding.py` shows it, and is expected to fail.
+**Left.** Clocks that were all equally fast. [The rule that ended that](R5-all-clocks-fast-at-founding.md) replaced both rules for the founding.
 
 **Tests.** `LogTimeTest.afterAllMachinesHaveRestartedClocksThatNoKernelVouchesForCrossOnlyMinutes` and `mostClocksBeingFastAtTheFoundingSealsNothingAndTimeBeginsOnceTheyArePutRight`. No test runs the real `timedatectl`.

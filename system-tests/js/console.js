@@ -19,7 +19,8 @@ const press = (part, name) => page.locator(part).getByRole("button", { name }).c
 
 const command = async (body) => {
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-  const reply = await fetch(`${url}/v1/commands`, { method: "POST", headers, body: JSON.stringify(body) });
+  const { revision } = await (await fetch(`${url}/v1/status`, { headers })).json();
+  const reply = await fetch(`${url}/v1/commands?revision=${revision}`, { method: "POST", headers, body: JSON.stringify(body) });
   assert.equal(reply.status, 200, await reply.text());
 };
 const isEmpty = (part) => page.waitForFunction((part) => document.querySelector(part).textContent === "", part);

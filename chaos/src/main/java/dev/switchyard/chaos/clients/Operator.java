@@ -296,7 +296,7 @@ final class Operator {
         long beginUs = history.nowUs();
         Entry.Order order;
         try {
-            Outcome outcome = api().post("/v1/commands", command, Outcome.class);
+            Outcome outcome = api().command(command, Outcome.class);
             JsonNode reply = outcome.reply();
             long fromS = Instant.parse(reply.path("effective_from").asText(Instant.EPOCH.toString()))
                     .getEpochSecond();

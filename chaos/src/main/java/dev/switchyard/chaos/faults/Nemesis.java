@@ -212,7 +212,7 @@ public final class Nemesis {
     }
 
     private boolean command(Command command) {
-        return api.post("/v1/commands", command, Outcome.class).succeeded();
+        return api.command(command, Outcome.class).succeeded();
     }
 
     private void hold() throws InterruptedException {

@@ -86,7 +86,7 @@ final class ScratchCluster implements AutoCloseable {
         for (int attempt = 1; ; attempt++) {
             try {
                 return api().withTimeout(COMMAND_TIMEOUT)
-                        .post("/v1/commands", command, Outcome.class)
+                        .command(command, Outcome.class)
                         .reply();
             } catch (ApiException e) {
                 if (!e.isTransient() || attempt == COMMAND_ATTEMPTS) {

@@ -19,6 +19,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,9 @@ public final class LocalCluster {
             PrivateFiles.writeJson(folder.charterFile(), founding.charter());
             try {
                 Map<String, Long> pids = starter.launch(members, members, true, clockOffsets);
-                requireRunningJob(readiness(members, founding.token()).await(limit));
+                requireRunningJob(readiness(members, founding.token())
+                        .confirmingTime(leastOffset(members, clockOffsets))
+                        .await(limit));
                 folder.describe(founding.token(), spec.tls(), members, pids);
             } finally {
                 if (!founded()) {
@@ -109,6 +112,14 @@ public final class LocalCluster {
                 }
             }
         });
+    }
+
+    /** Whoever shifts all clocks asks for a cluster at another time. Whoever shifts only some asks for wrong clocks. */
+    private static Duration leastOffset(List<Member> members, Map<String, Duration> clockOffsets) {
+        return members.stream()
+                .map(member -> clockOffsets.getOrDefault(member.name(), Duration.ZERO))
+                .min(Comparator.comparing(Duration::abs))
+                .orElseThrow();
     }
 
     private static void requireRunningJob(Status status) {

@@ -7,6 +7,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.leader.Status;
@@ -15,6 +16,7 @@ import dev.switchyard.transport.Loops;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ final class Readiness {
     private final Map<String, ClusterApi> nodes = new LinkedHashMap<>();
     private String obstacle = "";
     private @Nullable Status last;
+    private @Nullable Duration foundingOffset;
     private long stoppedSinceMs = Long.MAX_VALUE;
 
     Readiness(ClusterFolder folder, NodeProcesses processes, List<Member> members, Endpoints endpoints) {
@@ -57,6 +60,12 @@ final class Readiness {
         return Objects.requireNonNull(last);
     }
 
+    /** For a founding. Time begins only once someone vouches for it, and here the nodes read the clock of the user who starts them. */
+    Readiness confirmingTime(Duration clockOffset) {
+        foundingOffset = clockOffset;
+        return this;
+    }
+
     private boolean ready() {
         Set<String> running = processes.running().keySet();
         for (String name : nodes.keySet()) {
@@ -69,12 +78,23 @@ final class Readiness {
                 .flatMap(Optional::stream)
                 .findFirst()
                 .orElse("");
+        if (foundingOffset != null && obstacle.contains(ClockTrouble.UNBEGUN)) {
+            confirm(Instant.now().plus(foundingOffset));
+        }
         stoppedSinceMs =
                 obstacle.contains(ClockTrouble.STOPPED) ? Math.min(stoppedSinceMs, Loops.nowMs()) : Long.MAX_VALUE;
         if (Loops.nowMs() - stoppedSinceMs > STOPPED_LIMIT_MS) {
             throw Failure.unknown("the nodes run, but take no events. " + obstacle);
         }
         return obstacle.isEmpty();
+    }
+
+    private void confirm(Instant now) {
+        try {
+            nodes.values().iterator().next().command(new Command.ConfirmTime(now), JsonNode.class);
+        } catch (ApiException notYet) {
+            // The next look tries again, and a stop that lasts is reported with its cause.
+        }
     }
 
     private Optional<String> obstacle(ClusterApi node) {

@@ -83,6 +83,8 @@ public final class InitCommand implements Subcommand {
 
                 Next, %3$sstart each founder once with --found, and from then on without:
                   switchyard node %4$s --charter %1$s --data DIR%5$s --found
+
+                Unless timedatectl calls a founder's clock synchronized, check the time and run `switchyard confirm-time`.
                 """.formatted(
                         file,
                         founding.token(),

@@ -84,6 +84,13 @@ public final class ClusterApi {
         return send("POST", path, JSON, Json.encode(value).copy(), type);
     }
 
+    /** Runs a command that gives way to any about the same thing that is done after this call has begun. */
+    public <T> T command(Object command, Class<T> type) {
+        long revision =
+                get("/v1/status?partial=true", JsonNode.class).path("revision").asLong();
+        return post("/v1/commands?revision=" + revision, command, type);
+    }
+
     /** Like {@link #post}, with any method and body. */
     public <T> T send(String method, String path, String contentType, byte[] body, Class<T> type) {
         HttpCalls.Call call = new HttpCalls.Call(method, path, contentType, body, false, timeout, false);

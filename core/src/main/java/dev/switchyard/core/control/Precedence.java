@@ -38,7 +38,7 @@ public record Precedence(Map<String, Long> revisions) {
         return stopsRamp(command) ? Stream.of(STEPS) : Stream.ofNullable(subject(command));
     }
 
-    static boolean stopsRamp(Command command) {
+    public static boolean stopsRamp(Command command) {
         return command instanceof Command.Rollback || command instanceof Command.Pause;
     }
 

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's status, and what operators ask of it. */
 final class ControlRoutes {
+    private static final String NEEDS_REVISION =
+            "add ?revision= with the `revision` from /v1/status, so that this command cannot undo a later one if it is held up on its way";
     private static final String NOT_RECOMPUTED =
             "Its totals may lack additions of the old build, and could not be computed again: ";
     private static final String SEALED_LACK =
@@ -97,6 +99,10 @@ final class ControlRoutes {
         Command command = request.json(Command.class);
         Grant grant = request.grant();
         long given = request.number("revision", 0, Long.MAX_VALUE, -1);
+        // Stopping a ramp is urgent, and one that lands late only keeps traffic off a candidate.
+        if (given < 0 && !Precedence.stopsRamp(command)) {
+            throw new Problem(428, NEEDS_REVISION);
+        }
         return (given < 0 ? control.seenRevision() : CompletableFuture.completedFuture(given))
                 .thenCompose(seen -> command instanceof Command.Patch patch
                         ? patch(patch, grant, seen)

@@ -4,6 +4,7 @@ import static dev.switchyard.server.api.HttpPortTest.EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.Totals;
@@ -178,6 +179,21 @@ class RoutesTest {
 
         assertThat(reply.status()).isEqualTo(status);
         assertThat(reply.json().get("detail").asText()).contains(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"command":"ramp_set","version":"v2","percent":100} | 428
+            {"command":"resume"}                                | 428
+            {"command":"retire","version":"v1"}                 | 428
+            {"command":"rollback"}                              | 200
+            {"command":"pause"}                                 | 200
+            """)
+    void onlyACommandThatStopsARampNeedsNoRevision(String command, int status) throws IOException {
+        node.answer("execute", Outcome.done("done", Map.of()));
+
+        assertThat(client.post("/v1/commands", command).status()).isEqualTo(status);
+        assertThat(client.post("/v1/commands?revision=7", command).status()).isEqualTo(200);
     }
 
     @Test

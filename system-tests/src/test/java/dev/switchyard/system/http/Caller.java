@@ -99,7 +99,7 @@ record Caller(int node, String token) {
 
     Reply command(Command command) {
         return post(
-                "/v1/commands",
+                "/v1/commands?revision=" + CLUSTER.status().revision(),
                 "application/json",
                 new String(Json.encode(command).copy(), UTF_8));
     }

@@ -29,9 +29,21 @@ abstract class OperationsCases {
         assertThat(operator.command(Command.RampSet.of("v1", 101, Command.By.BUCKETS))
                         .status())
                 .isEqualTo(400);
-        assertThat(operator.post("/v1/commands", "application/json", "{\"command\":\"deploy\"}")
+        assertThat(operator.post("/v1/commands?revision=0", "application/json", "{\"command\":\"deploy\"}")
                         .status())
                 .isEqualTo(400);
+    }
+
+    @Test
+    void aCommandThatDoesNotSayWhatItsSenderHasSeenIsRefusedUnlessItStopsARamp() {
+        Caller.Reply step = operator.post(
+                "/v1/commands", "application/json", "{\"command\":\"ramp_set\",\"version\":\"v9\",\"percent\":100}");
+
+        assertThat(step.status()).isEqualTo(428);
+        assertThat(step.body()).contains("?revision=");
+        assertThat(operator.post("/v1/commands", "application/json", "{\"command\":\"rollback\",\"candidate\":\"v9\"}")
+                        .status())
+                .isEqualTo(409);
     }
 
     @Test

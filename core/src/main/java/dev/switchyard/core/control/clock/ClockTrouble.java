@@ -2,7 +2,6 @@ package dev.switchyard.core.control.clock;
 
 import dev.switchyard.protocol.Durations;
 import java.time.Instant;
-import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -14,6 +13,9 @@ import java.util.stream.LongStream;
 public record ClockTrouble(boolean stopped, long clocksAheadMs, String message) {
     /** How the message begins while it is stopped. */
     public static final String STOPPED = "Log time stands still";
+
+    /** How it begins while there has been no tick. */
+    public static final String UNBEGUN = STOPPED + ": it cannot begin";
 
     private static final String CONFIRM =
             "If they are wrong, put them right. If it really is %1$s, run: switchyard confirm-time %1$s";
@@ -37,23 +39,12 @@ public record ClockTrouble(boolean stopped, long clocksAheadMs, String message) 
                         + CONFIRM.formatted(clocks));
     }
 
-    static ClockTrouble disputedAtFounding(long byMs, Instant clocks) {
+    static ClockTrouble unvouchedAtFounding(Instant clocks) {
         return new ClockTrouble(
                 true,
                 0,
-                STOPPED
-                        + ": it cannot begin while most nodes' wall clocks are %s ahead of another's, and none of them is synchronized. "
-                                .formatted(span(byMs))
-                        + CONFIRM.formatted(clocks));
-    }
-
-    static ClockTrouble unheardAtFounding(List<String> nodes, Instant clocks) {
-        return new ClockTrouble(
-                true,
-                0,
-                STOPPED
-                        + ": it cannot begin while %s is down, whose clock may differ from the others. Start it, or check those. "
-                                .formatted(String.join(" and ", nodes))
+                UNBEGUN
+                        + " until a synchronized clock (see timedatectl) or an operator bears out the nodes' wall clocks. "
                         + CONFIRM.formatted(clocks));
     }
 

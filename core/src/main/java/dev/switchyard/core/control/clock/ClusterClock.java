@@ -40,19 +40,11 @@ public final class ClusterClock {
      * What nodes have said.
      *
      * @param clocksMs the timekeepers' wall clocks
-     * @param slowestMs the slowest of all nodes' wall clocks
-     * @param unheard the nodes that are down, and whose clocks this leader or an earlier one has read
      * @param witnessesMs the time by each node's witness
      * @param synchronizedMs the wall clocks that their kernels call synchronized
      * @param complete whether every node has had time to speak
      */
-    public record Readings(
-            List<Long> clocksMs,
-            long slowestMs,
-            List<String> unheard,
-            List<Long> witnessesMs,
-            List<Long> synchronizedMs,
-            boolean complete) {}
+    public record Readings(List<Long> clocksMs, List<Long> witnessesMs, List<Long> synchronizedMs, boolean complete) {}
 
     /** A replica that does not lead keeps time by the ticks, in case it comes to lead with too few clocks. */
     public void sawTick(long tickS, long nowMs) {
@@ -71,9 +63,9 @@ public final class ClusterClock {
             offsetMs = OptionalLong.of(witnessed(readings));
         } else if (logTimeS > 0 && votedMs.isPresent() && votedMs.getAsLong() - loggedMs > longestOutageMs(readings)) {
             trouble = ClockTrouble.longOutage(votedMs.getAsLong() - loggedMs, voted(nowMs));
-        } else if (logTimeS == 0 && votedMs.isPresent() && readings.complete()) {
-            trouble = doubtAtFounding(readings, nowMs);
-            offsetMs = trouble == null ? votedMs : offsetMs;
+        } else if (logTimeS == 0 && votedMs.isPresent() && readings.complete() && !isSynchronized(readings)) {
+            // There is no earlier time to go by, and a first tick in the future can never be taken back.
+            trouble = ClockTrouble.unvouchedAtFounding(voted(nowMs));
         } else if (votedMs.isPresent() && readings.complete()) {
             offsetMs = votedMs;
         }
@@ -85,19 +77,11 @@ public final class ClusterClock {
 
     /** Once every machine has restarted, a hardware clock that holds local time looks like an outage of hours. */
     private long longestOutageMs(Readings readings) {
-        return isNear(votedMs.getAsLong(), readings.synchronizedMs()) ? UNVOUCHED_MS : UNSYNCHRONIZED_MS;
+        return isSynchronized(readings) ? UNVOUCHED_MS : UNSYNCHRONIZED_MS;
     }
 
-    /** With no time to go by, most clocks being fast looks like one being slow. But only the first cannot be put right later. */
-    private @Nullable ClockTrouble doubtAtFounding(Readings readings, long nowMs) {
-        if (isNear(votedMs.getAsLong(), readings.synchronizedMs())) {
-            return null;
-        }
-        if (votedMs.getAsLong() - UNSYNCHRONIZED_MS > readings.slowestMs()) {
-            return ClockTrouble.disputedAtFounding(votedMs.getAsLong() - readings.slowestMs(), voted(nowMs));
-        }
-        // Its clock may be why an earlier leader made no tick.
-        return readings.unheard().isEmpty() ? null : ClockTrouble.unheardAtFounding(readings.unheard(), voted(nowMs));
+    private boolean isSynchronized(Readings readings) {
+        return isNear(votedMs.getAsLong(), readings.synchronizedMs());
     }
 
     /** The vote of the clocks that have not jumped, or else the witnesses' own time. */

@@ -64,11 +64,6 @@ public final class NodeReports {
                 .toList();
     }
 
-    /** The slowest wall clock less the monotonic clock, also of a node that has gone down since. */
-    public long slowestClockMs() {
-        return heard.values().stream().mapToLong(Heard::clockOffsetMs).reduce(Long.MAX_VALUE, Math::min);
-    }
-
     /** The wall clocks that their kernels call synchronized, less the monotonic clock. */
     public List<Long> synchronizedClocksMs(long nowMs) {
         return allUp(nowMs).stream()

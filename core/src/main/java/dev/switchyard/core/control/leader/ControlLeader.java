@@ -285,8 +285,6 @@ public final class ControlLeader {
         clock.vote(
                 new ClusterClock.Readings(
                         clocksMs,
-                        census.slowestClockMs(),
-                        startedButDown(),
                         census.witnessesMs(),
                         census.synchronizedClocksMs(nowMs),
                         census.complete(roster, nowMs)),
@@ -303,16 +301,6 @@ public final class ControlLeader {
             propose(new Change.Tick(timeS));
         }
         return nowMs + 1000 - Math.floorMod(timeMs, 1000);
-    }
-
-    /** Only the first tick asks for them. */
-    private List<String> startedButDown() {
-        return state.timeS() > 0
-                ? List.of()
-                : state.roster.seats().entrySet().stream()
-                        .filter(seat -> seat.getValue().started() && census.up(seat.getKey(), nowMs) == null)
-                        .map(Map.Entry::getKey)
-                        .toList();
     }
 
     private void balance() {

@@ -204,7 +204,7 @@ class LogTimeTest {
         rig.down.add("n2");
         rig.run(10);
         assertThat(rig.state.timeS()).isZero();
-        assertThat(rig.status().warnings()).anyMatch(warning -> warning.contains("cannot begin while"));
+        assertThat(rig.status().warnings()).anyMatch(warning -> warning.contains("cannot begin"));
 
         setAllClocks(rig, 0);
         rig.down.clear();
@@ -213,20 +213,25 @@ class LogTimeTest {
     }
 
     @Test
-    void aDisputeAtTheFoundingOutlastsControlsLeaderAndTheNodeThatRaisedIt() {
+    void clocksThatAreAllFastAtTheFoundingBeginNoTimeUnderAnyLeaderUntilOneIsSynchronized() {
         rig.unsynchronized.addAll(rig.nodes.keySet());
-        rig.skewMs.putAll(Map.of("n0", 2 * HOUR_MS, "n1", 2 * HOUR_MS));
+        setAllClocks(rig, 2 * HOUR_MS);
         foundAgain();
         rig.down.add("n2");
         electWithNoTime();
         rig.run(10);
         assertThat(rig.state.timeS()).isZero();
-        assertThat(rig.status().warnings()).anyMatch(warning -> warning.contains("while n2 is down"));
+        assertThat(rig.status().warnings()).anyMatch(warning -> warning.contains("confirm-time"));
+
+        setAllClocks(rig, 0);
+        rig.unsynchronized.remove("n0");
+        rig.run(5);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
     }
 
     @Test
     void aFounderThatHasNeverStartedIsNotWaitedFor() {
-        rig.unsynchronized.addAll(rig.nodes.keySet());
+        rig.unsynchronized.add("n0");
         rig.down.add("n2");
         foundAgain();
         rig.run(3);
