@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Events of one log, gathered from any number of deliveries, that are sent and answered together. */
@@ -26,7 +26,8 @@ final class Chunk {
     /** Null unless {@link Repeats} has seen it. */
     Repeats.@Nullable Turn turn;
 
-    Set<Repeats.Turn> awaited = Set.of();
+    /** The turns that it waits for, each until that is settled or these contests are decided. */
+    Map<Repeats.Turn, List<Contest>> awaited = Map.of();
 
     private final List<Piece> pieces = new ArrayList<>();
     private byte[] array;
@@ -154,6 +155,12 @@ final class Chunk {
             }
         }
         return part;
+    }
+
+    boolean awaitsAny(Predicate<Repeats.Turn> which) {
+        return awaited.entrySet().stream()
+                .anyMatch(wait ->
+                        which.test(wait.getKey()) && wait.getValue().stream().anyMatch(contest -> !contest.decided));
     }
 
     void begin(Repeats.Turn own) {

@@ -160,7 +160,7 @@ final class LogQueue {
         return chunks;
     }
 
-    /** Gives the gathered chunks their turns now. Returns the unanswered chunks that wait for no other, and keeps them. */
+    /** Gives the gathered chunks their turns now. Returns the unanswered chunks, those that wait for another last, and keeps them. */
     List<Chunk> fixOrder() {
         for (Chunk chunk = intake.take(Long.MAX_VALUE); chunk != null; chunk = intake.take(Long.MAX_VALUE)) {
             Chunk free = repeats.enter(chunk, repeating::add);
@@ -171,6 +171,7 @@ final class LogQueue {
         List<Chunk> chunks = new ArrayList<>(again);
         flights.forEach(flight -> chunks.add(flight.chunk));
         resting.forEach(rest -> chunks.add(rest.chunk));
+        chunks.addAll(repeating);
         return chunks;
     }
 
@@ -226,10 +227,10 @@ final class LogQueue {
     private void releaseRepeating() {
         for (int left = repeating.size(); left > 0; left--) {
             Chunk chunk = repeating.remove();
-            if (chunk.awaited.stream().anyMatch(turn -> turn.lost)) {
+            if (chunk.awaitsAny(turn -> turn.lost)) {
                 giveUp(chunk, lastSetback);
             } else {
-                (chunk.awaited.stream().allMatch(turn -> turn.unsettled == 0) ? again : repeating).add(chunk);
+                (chunk.awaitsAny(turn -> turn.unsettled > 0) ? repeating : again).add(chunk);
             }
         }
     }
@@ -250,6 +251,9 @@ final class LogQueue {
         lastSetback = Setback.OVERLOADED;
         Chunk chunk = flight.chunk;
         intake.hold(-chunk.size());
+        if (chunk.turn != null) {
+            chunk.turn.noteVerdicts(chunk.bytes(), codes);
+        }
         if (policy.resendsAll() && hasUnknown(codes)) {
             Chunk rest = chunk.settleKnown(codes, loggedAtS);
             intake.hold(rest.size());

@@ -2,21 +2,30 @@ package dev.switchyard.routing;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Verdict;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The identities in one log's unanswered chunks. The first event with an identity must win, but a leader may judge chunks in
- * any order. So an event that repeats an identity with another time or value waits for the chunk that had it first.
+ * any order. So an event that repeats an identity with another time or value waits, in a {@link Contest}.
  */
 final class Repeats {
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
     private final Set<Turn> adopted = new HashSet<>();
+    /** By identity. */
+    private final Map<Long, Contest> contests = new HashMap<>();
+
     private long[] identities = {};
     private int[] contents = {};
     private @Nullable Turn[] turns = {};
@@ -27,6 +36,21 @@ final class Repeats {
         int unsettled;
         /** Whether some were given up, and so may still be sent again by their sender. */
         boolean lost;
+        /** Those that its events are in, by identity. They go with it to whichever queue gets its verdicts. */
+        private final Map<Long, Contest> contests = new HashMap<>();
+
+        void noteVerdicts(Bytes events, byte[] codes) {
+            if (contests.isEmpty()) {
+                return;
+            }
+            EventReader event = new EventReader(events);
+            for (int place = 0; event.next(); place++) {
+                Contest contest = contests.get(identityOf(event));
+                if (contest != null && Verdict.of(codes[place]).isCounted()) {
+                    contest.decided = true;
+                }
+            }
+        }
     }
 
     /**
@@ -37,32 +61,53 @@ final class Repeats {
      */
     Chunk enter(Chunk chunk, Consumer<Chunk> waiting) {
         Turn own = new Turn();
-        Set<Turn> earlier = new HashSet<>();
+        Turn later = new Turn();
+        Map<Turn, List<Contest>> earlier = new HashMap<>();
         BitSet repeating = new BitSet(0);
         makeRoom(chunk.count());
         EventReader event = new EventReader(chunk.bytes());
         for (int place = 0; event.next(); place++) {
             long identity = identityOf(event);
-            int content = contentOf(event);
-            int slot = find(identity);
-            Turn first = turns[slot];
-            if (first == null || (first != own && first.unsettled == 0)) {
-                put(slot, identity, content, own);
-            } else if (first != own && contents[slot] != content) {
-                earlier.add(first);
+            Contest contest = contestFor(identity, contentOf(event), own);
+            Turn before = contest == null ? null : contest.last();
+            if (contest != null && before != null) {
                 repeating.set(place);
+                if (later.contests.put(identity, contest) == null) {
+                    earlier.computeIfAbsent(before, turn -> new ArrayList<>()).add(contest);
+                }
             }
         }
         Chunk free = chunk;
         if (!earlier.isEmpty()) {
             Chunk late = chunk.select(repeating::get);
-            late.begin(new Turn());
+            late.begin(later);
+            later.contests.values().forEach(contest -> contest.join(later));
             late.awaited = earlier;
             waiting.accept(late);
             free = chunk.select(place -> !repeating.get(place));
         }
         free.begin(own);
         return free;
+    }
+
+    /** The contest that the event must join. If there is none, it may leave with its own turn. */
+    private @Nullable Contest contestFor(long identity, int content, Turn own) {
+        Contest open = contests.isEmpty() ? null : contests.get(identity);
+        if (open != null && open.last() != null) {
+            return open;
+        }
+        int slot = find(identity);
+        Turn first = turns[slot];
+        if (first == null || (first != own && first.unsettled == 0)) {
+            put(slot, identity, content, own);
+            return null;
+        }
+        if (first == own || contents[slot] == content) {
+            return null;
+        }
+        Contest contest = first.contests.computeIfAbsent(identity, unused -> new Contest(first));
+        contests.put(identity, contest);
+        return contest;
     }
 
     /** Takes note of a chunk from another log's queue, if it has its turn already. */
@@ -75,6 +120,10 @@ final class Repeats {
         makeRoom(chunk.count());
         for (EventReader event = new EventReader(chunk.bytes()); event.next(); ) {
             long identity = identityOf(event);
+            Contest contest = own.contests.get(identity);
+            if (contest != null && contest.last() != null) {
+                contests.put(identity, contest);
+            }
             int slot = find(identity);
             Turn first = turns[slot];
             if (first == null || first.unsettled == 0) {
@@ -137,6 +186,7 @@ final class Repeats {
     }
 
     private void allocate(int slots) {
+        contests.values().removeIf(contest -> contest.last() == null);
         identities = new long[slots];
         contents = new int[slots];
         turns = new Turn[slots];

@@ -1,20 +1,22 @@
 package dev.switchyard.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -107,20 +109,73 @@ class RepeatsTest {
         assertThat(repeat.done).isCompletedWithValueMatching(result -> result.verdict(0) == Verdict.UNKNOWN);
     }
 
-    /** A known issue. The build fails once it is mended: then assert the count, and take it out of the README. */
     @Test
-    void twoRepeatsOfARefusedEventStillLeaveTogether() {
+    void afterARefusalTheRepeatsLeaveOneAtATimeUntilOneCounts() {
         queue = new LogQueue(0, RoutingPolicy.forClient(Duration.ofHours(1)), new AtomicLong());
-        for (int value = 1; value <= 3; value++) {
+        for (int value = 1; value <= 5; value++) {
             offer(write(new Encoder(), "x", value), 1);
         }
         assertThat(sent()).isEqualTo(1);
 
-        queue.answered(
-                flights.get(0), new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {Verdict.TOO_LATE.code()}), 0);
-        queue.advance("a:1", 0, flights::add);
+        answer(0, Verdict.TOO_LATE);
+        assertThat(sent()).isEqualTo(2);
+        offer(write(new Encoder(), "x", 6), 1);
+        answer(1, Verdict.TOO_EARLY);
+        assertThat(sent()).isEqualTo(3);
+        accept(2);
+        assertThat(sent()).isEqualTo(6);
+    }
 
-        assertThatThrownBy(() -> assertThat(sent()).isLessThan(3)).isInstanceOf(AssertionError.class);
+    @Test
+    void theFirstEventThatIsNotRefusedWinsInWhateverOrderTheLeaderJudges() {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            queue = new LogQueue(0, RoutingPolicy.forClient(Duration.ofHours(1)), new AtomicLong());
+            Map<String, Integer> expected = new HashMap<>();
+            Map<String, Integer> counted = new HashMap<>();
+            List<Delivery> calls = new ArrayList<>();
+            for (int call = 1; call <= 30; call++) {
+                Encoder run = new Encoder();
+                int count = 1 + random.nextInt(3);
+                for (int event = 0; event < count; event++) {
+                    String id = "id-" + random.nextInt(8);
+                    int value = (10 * call + event) * (random.nextInt(3) == 0 ? 1 : -1);
+                    write(run, id, value);
+                    if (value > 0) {
+                        expected.putIfAbsent(id, value);
+                    }
+                }
+                calls.add(offer(run, count));
+                if (random.nextInt(3) == 0) {
+                    judgeOne(random, counted);
+                }
+            }
+            while (!flights.isEmpty()) {
+                judgeOne(random, counted);
+            }
+
+            assertThat(calls).as("seed %s", seed).allMatch(call -> call.done.isDone());
+            assertThat(counted).as("seed %s", seed).isEqualTo(expected);
+        }
+    }
+
+    /** Refuses what has a negative value. */
+    private void judgeOne(Random random, Map<String, Integer> counted) {
+        LogQueue.Flight flight = flights.remove(random.nextInt(flights.size()));
+        byte[] codes = new byte[flight.chunk.count()];
+        EventReader event = new EventReader(flight.chunk.bytes());
+        for (int place = 0; event.next(); place++) {
+            String id = event.id();
+            int value = event.value().toBigDecimal().intValue();
+            Verdict verdict =
+                    counted.containsKey(id) ? Verdict.DUPLICATE : value < 0 ? Verdict.TOO_LATE : Verdict.ACCEPTED;
+            if (verdict == Verdict.ACCEPTED) {
+                counted.put(id, value);
+            }
+            codes[place] = verdict.code();
+        }
+        queue.answered(flight, new Verdicts(Verdicts.Outcome.JUDGED, 1, codes), 0);
+        queue.advance("a:1", 0, flights::add);
     }
 
     private int sent() {
@@ -144,8 +199,12 @@ class RepeatsTest {
     }
 
     private void accept(int flight) {
+        answer(flight, Verdict.ACCEPTED);
+    }
+
+    private void answer(int flight, Verdict verdict) {
         byte[] codes = new byte[flights.get(flight).chunk.count()];
-        Arrays.fill(codes, Verdict.ACCEPTED.code());
+        Arrays.fill(codes, verdict.code());
         queue.answered(flights.get(flight), new Verdicts(Verdicts.Outcome.JUDGED, 1, codes), 0);
         queue.advance("a:1", 0, flights::add);
     }
