@@ -27,12 +27,20 @@ final class KafkaBinding {
             }
             if (header.key().equalsIgnoreCase("content-type")) {
                 contentType = new String(header.value(), UTF_8);
+            } else if (header.key().equalsIgnoreCase("content-encoding")) {
+                String coding = new String(header.value(), UTF_8);
+                if (!CloudEvents.isPlainCoding(coding)) {
+                    return CloudEvents.invalid(
+                            "cannot read the content-encoding '" + coding + "'; use the producer's compression.type",
+                            value);
+                }
             } else if (startsWith(header.key(), ATTRIBUTE_PREFIX)) {
                 attributes.add(Map.entry(header.key().substring(ATTRIBUTE_PREFIX.length()), header.value()));
             }
         }
-        boolean structured =
-                attributes.isEmpty() || (contentType != null && startsWith(contentType, "application/cloudevents"));
+        // Tracing agents add their extension to records of either mode.
+        boolean structured = attributes.stream().noneMatch(attribute -> CloudEvents.isInterpreted(attribute.getKey()))
+                || (contentType != null && startsWith(contentType, "application/cloudevents"));
         return structured ? CloudEvents.decodeOne(value) : CloudEvents.decodeBinary(attributes, contentType, value);
     }
 

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * these methods, and only the texts of invalid events refer to the body once they return.
  */
 public final class CloudEvents {
+    private static final Set<String> PLAIN_CODINGS = Set.of("", "identity", "utf-8", "utf8", "7bit", "8bit", "binary");
+
     private CloudEvents() {}
 
     /**
@@ -58,7 +61,7 @@ public final class CloudEvents {
     }
 
     /**
-     * Reads one event in binary mode.
+     * Reads one event in binary mode. Of an extension that is repeated, as tracing agents leave it, the last is kept.
      *
      * @param attributes names without their {@code ce-} or {@code ce_} prefix, and values that should be UTF-8
      */
@@ -68,16 +71,15 @@ public final class CloudEvents {
         String problem = null;
         for (Map.Entry<String, byte[]> attribute : attributes) {
             String name = attribute.getKey().toLowerCase(Locale.ROOT);
-            if (event.has(name)) {
-                problem = "the attribute '" + name + "' is given twice";
-                continue;
-            }
             try {
-                event.put(
-                        name,
-                        UTF_8.newDecoder()
-                                .decode(ByteBuffer.wrap(attribute.getValue()))
-                                .toString());
+                String value = UTF_8.newDecoder()
+                        .decode(ByteBuffer.wrap(attribute.getValue()))
+                        .toString();
+                if (isInterpreted(name) && !event.path(name).asText(value).equals(value)) {
+                    problem = "the attribute '" + name + "' is given twice";
+                } else {
+                    event.put(name, value);
+                }
             } catch (CharacterCodingException e) {
                 problem = "the attribute '" + name + "' is not valid UTF-8";
             }
@@ -91,6 +93,21 @@ public final class CloudEvents {
             event.put("data_base64", Base64.getEncoder().encodeToString(data.copy()));
         }
         return problem == null ? decodeOne(Json.encode(event)) : invalid(problem, Json.encode(event));
+    }
+
+    /** False for the name of an extension. */
+    public static boolean isInterpreted(String attribute) {
+        return Attribute.of(Text.of(attribute.toLowerCase(Locale.ROOT))) != null;
+    }
+
+    /** Whether what should be JSON in UTF-8 is in UTF-16. */
+    public static boolean isUtf16(Bytes json) {
+        return OpaqueData.beginsAsUtf16(json);
+    }
+
+    /** Whether a header's coding leaves the bytes as they are. Some libraries give the charset there. */
+    public static boolean isPlainCoding(String coding) {
+        return PLAIN_CODINGS.contains(coding.strip().toLowerCase(Locale.ROOT));
     }
 
     /**
@@ -120,7 +137,8 @@ public final class CloudEvents {
         return new Encoder(body.length());
     }
 
-    private static DecodedEvents invalid(String problem, Bytes text) {
+    /** One event that is refused. */
+    public static DecodedEvents invalid(String problem, Bytes text) {
         return new DecodedEvents(
                 Bytes.EMPTY, 1, new TreeMap<>(Map.of(0, problem)), List.of(new InvalidEvent(problem, text)));
     }

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +17,13 @@ final class DataParser {
     /** How many times JSON may have been turned into a JSON string. */
     private static final int MAX_QUOTINGS = 4;
 
+    private static final String NOT_UTF_8 = "the data is not in UTF-8, and no other charset is read";
+
     private static final int NAMED = Attribute.ID.bit() | Attribute.SOURCE.bit() | Attribute.TYPE.bit();
     private static final int CONTENT = Attribute.DATA.bit() | Attribute.DATA_BASE64.bit();
 
     private final EventDraft draft;
     private boolean holdsEvent;
-
-    /** What {@code datacontenttype} says. */
-    enum Declared {
-        NOTHING,
-        JSON,
-        OTHER
-    }
 
     DataParser(EventDraft draft) {
         this.draft = draft;
@@ -104,17 +97,18 @@ final class DataParser {
 
     /** Reads {@code data_base64}, and so the body in binary mode. Returns what is wrong with it, if anything. */
     @Nullable
-    String readBase64(String sent, Declared declared, @Nullable Charset charset) {
+    String readBase64(String sent, Declared declared) {
         Bytes content;
         try {
-            byte[] decoded = Base64.getDecoder().decode(sent.replace("\n", "").replace("\r", ""));
-            content = Text.withoutByteOrderMark(OpaqueData.toUtf8(decoded, charset));
+            content = Text.withoutByteOrderMark(
+                    Bytes.of(Base64.getDecoder().decode(sent.replace("\n", "").replace("\r", ""))));
         } catch (IllegalArgumentException e) {
             return "'data_base64' is not Base64";
-        } catch (CharacterCodingException e) {
-            return "the data is not in the charset that its content type names, " + charset;
         }
         JsonScanner json = new JsonScanner(content);
+        if (declared == Declared.JSON && OpaqueData.beginsAsUtf16(content)) {
+            return NOT_UTF_8;
+        }
         return declared == Declared.JSON && json.peek() >= 0
                 ? readJson(json)
                 : readOpaque(content, declared, "data_base64", sent);
@@ -165,9 +159,13 @@ final class DataParser {
 
     /**
      * SDKs wrap JSON that they were handed as bytes or text. Treating that as opaque would count the event and bill
-     * nothing, so a JSON object or a number is read as the data, whatever type it declares.
+     * nothing, so a JSON object or a number is read as the data, unless its type says that this may be chance.
      */
     private @Nullable String readOpaque(Bytes wrapped, Declared declared, String key, String sent) {
+        if (declared == Declared.BINARY && !OpaqueData.beginsAsObject(wrapped)) {
+            keep(key, Json.encode(sent));
+            return null;
+        }
         Bytes content = unquoted(wrapped);
         if (content == null) {
             return "the data is JSON that was quoted more than " + MAX_QUOTINGS + " times";
@@ -178,7 +176,7 @@ final class DataParser {
                 readObject(json);
                 return problemAtEnd(json);
             } catch (JsonScanner.Broken e) {
-                if (declared != Declared.OTHER || OpaqueData.resemblesObject(content)) {
+                if (!declared.isKept() || OpaqueData.resemblesObject(content)) {
                     return "the data is " + e.getMessage();
                 }
                 draft.value.setAbsent();
@@ -186,13 +184,19 @@ final class DataParser {
                 draft.data.truncate(0);
             }
         }
-        if (OpaqueData.isObjectInUtf16(content)) {
-            return "the data is JSON, but not in UTF-8; name its charset in its content type";
+        if (OpaqueData.isObjectInUtf16(content) || (declared == Declared.TEXT && !OpaqueData.isUtf8Text(content))) {
+            return NOT_UTF_8;
         }
         keep(key, Json.encode(sent));
         holdsEvent = isBatch(content);
         String text = new String(content.array(), content.offset(), content.length(), UTF_8).strip();
-        return Decimals.isNumber(text) ? Decimals.read(Text.of(text), draft.value) : null;
+        if (!Decimals.isNumber(text)) {
+            return null;
+        }
+        return declared == Declared.UNKNOWN && key.equals("data_base64")
+                ? "the data's bytes spell a number, but under its content type that may be chance;"
+                        + " declare an amount as application/json or text/plain"
+                : Decimals.read(Text.of(text), draft.value);
     }
 
     /** What is inside, if the content is one JSON string, and so on; null if that goes too deep. */

@@ -6,7 +6,6 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one event's attributes. What Switchyard does not interpret is copied as it was spelled. */
@@ -15,7 +14,9 @@ final class EventParser {
             List.of(Attribute.ID, Attribute.SOURCE, Attribute.SUBJECT, Attribute.TYPE, Attribute.TIME);
     private static final int REQUIRED_BITS =
             REQUIRED.stream().mapToInt(Attribute::bit).sum();
-    private static final Pattern JSON_TYPE = Pattern.compile("(?is)[^/;]++/([^;]*\\+)?json\\s*+(;.*)?");
+    /** From CloudEvents 0.3, where it says that a string in {@code data} is Base64. */
+    private static final Text CODING = Text.of("datacontentencoding");
+
     private static final Text SPEC_VERSION = Text.of("1.0");
     private static final int DEPTH = 2;
 
@@ -25,11 +26,11 @@ final class EventParser {
     /** A {@code data} that is a string, or {@code data_base64}. It is read last, when its content type is known. */
     private final Text wrapped = new Text();
     /** A sender uses one content type for all its events, so the pattern seldom runs. */
-    private final Text lastJsonType = Text.of("application/json");
+    private final Text lastType = Text.of("application/json");
 
-    private final Text contentType = new Text();
-
-    private DataParser.Declared declared = DataParser.Declared.NOTHING;
+    private Declared lastDeclared = Declared.JSON;
+    private Declared declared = Declared.NOTHING;
+    private boolean namesCoding;
     private boolean hasWrapped;
     private int present;
     /** Whether a {@code time} is only the text of one that was clamped. */
@@ -68,7 +69,7 @@ final class EventParser {
         finishData(json, false);
         String flaw = json.takeFlaw();
         if (flaw == null && !hasWrapped) {
-            stencils.learn(json.since(from), declared == DataParser.Declared.OTHER);
+            stencils.learn(json.since(from), declared.isKept());
         }
         return flaw != null ? flaw : draft.finish(run);
     }
@@ -113,7 +114,8 @@ final class EventParser {
     private void readMembers(JsonScanner json) {
         draft.clear();
         data.clear();
-        declared = DataParser.Declared.NOTHING;
+        declared = Declared.NOTHING;
+        namesCoding = false;
         hasWrapped = false;
         present = 0;
         int outer = json.keys().open();
@@ -126,6 +128,7 @@ final class EventParser {
             if (attribute == null ? !json.keys().add(json.text) : (seen & attribute.bit()) != 0) {
                 json.flagRepeatedKey();
             }
+            namesCoding |= attribute == null && json.text.sameAs(CODING) && json.peek() != 'n';
             seen |= attribute == null ? 0 : attribute.bit();
             if (readMember(json, attribute)) {
                 json.copyFrom(from, draft.attributes);
@@ -176,9 +179,12 @@ final class EventParser {
                 }
             }
             case DATACONTENTTYPE -> {
-                contentType.set(json.text);
-                declared = isJsonType(json.text) ? DataParser.Declared.JSON : DataParser.Declared.OTHER;
-                return declared == DataParser.Declared.OTHER;
+                if (!json.text.sameAs(lastType)) {
+                    lastType.set(json.text);
+                    lastDeclared = Declared.of(json.text.toString());
+                }
+                declared = lastDeclared;
+                return declared.isKept();
             }
             case DATA, DATA_BASE64 -> {
                 wrapped.set(json.text);
@@ -196,28 +202,18 @@ final class EventParser {
         }
     }
 
-    private boolean isJsonType(Text type) {
-        boolean isJson =
-                type.sameAs(lastJsonType) || JSON_TYPE.matcher(type.toString()).matches();
-        if (isJson) {
-            lastJsonType.set(type);
-        }
-        return isJson;
-    }
-
     private @Nullable String readWrapped() {
         if (wrapped.length > EventDraft.MAX_WRAPPED_BYTES) {
             return EventDraft.TOO_LARGE;
         }
         if (!has(Attribute.DATA_BASE64)) {
-            return data.readString(wrapped, declared);
+            return namesCoding
+                    ? "'datacontentencoding' is not part of CloudEvents 1.0; send Base64 as 'data_base64'"
+                    : data.readString(wrapped, declared);
         }
         return has(Attribute.DATA)
                 ? "an event has either 'data' or 'data_base64', not both"
-                : data.readBase64(
-                        wrapped.toString(),
-                        declared,
-                        has(Attribute.DATACONTENTTYPE) ? OpaqueData.charsetOf(contentType.toString()) : null);
+                : data.readBase64(wrapped.toString(), declared);
     }
 
     private boolean has(Attribute attribute) {

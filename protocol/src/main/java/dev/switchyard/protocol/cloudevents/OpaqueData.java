@@ -6,17 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.util.regex.Matcher;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Data that arrives as bytes, and may or may not be meant as JSON. */
 final class OpaqueData {
-    private static final Pattern CHARSET = Pattern.compile("(?i);\\s*+charset\\s*+=\\s*+\"?+([a-z0-9][\\w.:+-]*+)");
     private static final Pattern QUOTED_KEY =
             Pattern.compile("\\s*+\\{\\s*+(\"[^\"\\p{Cntrl}]++\"|'[^'\\p{Cntrl}]++')\\s*+[:=]");
     /** A first key that is cut short, or any members between braces. Binary data can match by chance, so it must be text too. */
@@ -27,19 +23,25 @@ final class OpaqueData {
 
     private OpaqueData() {}
 
-    /** Null if it names none, or something that is no charset, such as {@code binary}. */
-    static @Nullable Charset charsetOf(String contentType) {
-        Matcher named = CHARSET.matcher(contentType);
-        return named.find() && Charset.isSupported(named.group(1)) ? Charset.forName(named.group(1)) : null;
+    /** Bytes that are not UTF-8 decode to a mark that takes other bytes. Text in UTF-16 or UTF-32 has NULs. */
+    static boolean isUtf8Text(Bytes content) {
+        String text = text(content, UTF_8);
+        return text.indexOf(0) < 0 && Arrays.equals(text.getBytes(UTF_8), content.copy());
     }
 
-    static Bytes toUtf8(byte[] content, @Nullable Charset charset) throws CharacterCodingException {
-        // Some HTTP clients label any text as Latin-1, so the mark of UTF-8 is the better witness.
-        boolean marked = Text.withoutByteOrderMark(Bytes.of(content)).length() < content.length;
-        return charset == null || charset.equals(UTF_8) || marked
-                ? Bytes.of(content)
-                : Bytes.utf8(
-                        charset.newDecoder().decode(ByteBuffer.wrap(content)).toString());
+    /** For JSON, which begins with ASCII. */
+    static boolean beginsAsUtf16(Bytes json) {
+        if (json.length() < 2) {
+            return false;
+        }
+        int first = json.array()[json.offset()] & 0xFF;
+        return first >= 0xFE || (first == 0) != (json.array()[json.offset() + 1] == 0);
+    }
+
+    /** No blank may come first, since in a binary format that is the tag or the length of a field that holds JSON. */
+    static boolean beginsAsObject(Bytes content) {
+        String text = text(content, ISO_8859_1);
+        return text.startsWith("{") && QUOTED_KEY.matcher(text).lookingAt();
     }
 
     /** Whether its sender meant it as a JSON object. One in 256 binary bodies starts with a brace by chance. */
@@ -50,7 +52,6 @@ final class OpaqueData {
                         && !CONTROL.matcher(text).find());
     }
 
-    /** A sender of UTF-16 should have named its charset. */
     static boolean isObjectInUtf16(Bytes content) {
         return Stream.of(UTF_16, UTF_16LE)
                 .anyMatch(charset -> QUOTED_KEY.matcher(text(content, charset)).lookingAt());

@@ -10,7 +10,6 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
 import java.lang.management.ManagementFactory;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -250,18 +249,6 @@ class CloudEventsTest {
             })
     void brokenJsonIsRefusedWhateverTypeItDeclares(String data) {
         assertThat(binary("text/plain", data.getBytes(UTF_8)).problems().get(0)).contains("not valid JSON");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"application/json, ISO-8859-1", "text/plain, UTF-16", "application/json, UTF-16LE"})
-    void dataThatIsSentAsBytesIsReadInItsCharset(String type, Charset charset) {
-        String data = "{\"value\":5,\"city\":\"Zürich\"}";
-
-        EventReader event = only(binary(type + "; charset=\"" + charset + "\"", data.getBytes(charset)));
-
-        assertThat(event.value().toBigDecimal()).isEqualTo("5");
-        assertThat(rest(event)).contains("Zürich");
-        assertThat(binary("text/plain", data.getBytes(charset)).problems()).containsOnlyKeys(0);
     }
 
     @ParameterizedTest

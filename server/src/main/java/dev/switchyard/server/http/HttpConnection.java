@@ -1,8 +1,11 @@
 package dev.switchyard.server.http;
 
 import dev.switchyard.server.metrics.NodeMetrics;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -19,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +36,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     /** Beyond the longest audit. Routes have their own timeouts; this is for one that never answers. */
     private static final Duration ANSWER_TIME = Duration.ofHours(1);
+    /** A request's target may be a whole URL, as RFC 9112 allows and some proxies leave it. */
+    private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?#]*+/?");
 
     private final RouteTable router;
     private final HttpLimits limits;
@@ -83,6 +89,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** A sender that shuts its side still wants its replies, so the end of its input waits in line behind its requests. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            channelRead(context, event);
+        } else {
+            context.fireUserEventTriggered(event);
+        }
+    }
+
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (arriving != null) {
@@ -102,6 +118,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void take(ChannelHandlerContext context, Object message) {
+        if (message instanceof ChannelInputShutdownEvent) {
+            context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        if (message instanceof HttpRequest head && !head.uri().startsWith("/")) {
+            head.setUri(SCHEME_AND_HOST.matcher(head.uri()).replaceFirst("/"));
+        }
         if (message instanceof HttpRequest head && head.uri().startsWith(Route.EVENTS_PATH) && !justMoved) {
             SenderLoop wanted = senders.home(number);
             if (wanted != home) {

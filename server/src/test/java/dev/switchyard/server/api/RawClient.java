@@ -46,6 +46,10 @@ final class RawClient implements AutoCloseable {
         return this;
     }
 
+    void shutOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
     Reply get(String path) throws IOException {
         return send(head("GET " + path)).read();
     }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -134,7 +133,7 @@ abstract class ClientCases {
                 "POST",
                 "/v1/events",
                 Map.of("Content-Type", "application/json;charset=ISO-8859-1"),
-                one.get().getBytes(StandardCharsets.ISO_8859_1));
+                one.get().getBytes(UTF_8));
 
         assertThat(reader.totals(tenant, time)).containsExactly("calls 6 6");
     }

@@ -1,7 +1,5 @@
 package dev.switchyard.server.api.events;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
@@ -12,21 +10,15 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ingest.GzipMembers;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.io.OutputStreamWriter;
-import java.io.Reader;
-import java.io.Writer;
-import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The CloudEvents HTTP binding: what the headers say about how to read a body. */
 final class EventBody {
@@ -36,6 +28,9 @@ final class EventBody {
     private static final String ATTRIBUTE_PREFIX = "ce-";
     /** What curl declares unless it is told otherwise, so it says nothing of the body. */
     private static final String CURL_DEFAULT = "application/x-www-form-urlencoded";
+
+    private static final Set<String> CHUNKED = Set.of("chunked");
+    private static final Set<String> GZIP = Set.of("gzip", "x-gzip");
 
     private EventBody() {}
 
@@ -55,9 +50,9 @@ final class EventBody {
                         "application/cloudevents+json",
                         "application/cloudevents-batch+json",
                         "",
-                        CURL_DEFAULT -> CloudEvents.decodeJson(toUtf8(body, contentType), MAX_EVENTS, run);
+                        CURL_DEFAULT -> CloudEvents.decodeJson(requireUtf8(body), MAX_EVENTS, run);
                 case "application/x-ndjson", "application/ndjson", "application/jsonl", "application/x-jsonlines" ->
-                    CloudEvents.decodeLines(toUtf8(body, contentType), MAX_EVENTS, run);
+                    CloudEvents.decodeLines(requireUtf8(body), MAX_EVENTS, run);
                 default ->
                     throw new Problem(
                             415,
@@ -71,15 +66,27 @@ final class EventBody {
         }
     }
 
+    /** Throws if a header names any other coding, since coded data in binary mode would count with no amount. */
     static boolean isCompressed(HttpHeaders headers) {
-        String encoding = headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity");
-        return switch (encoding.toLowerCase(Locale.ROOT)) {
-            case "identity", "" -> false;
-            case "gzip", "x-gzip" -> true;
-            default ->
-                throw new Problem(
-                        415, "cannot read the encoding " + encoding + "; use gzip", Map.of("Accept-Encoding", "gzip"));
-        };
+        isCoded(headers, HttpHeaderNames.TRANSFER_ENCODING, CHUNKED);
+        isCoded(headers, HttpHeaderNames.CONTENT_TRANSFER_ENCODING, Set.of());
+        return isCoded(headers, HttpHeaderNames.CONTENT_ENCODING, GZIP);
+    }
+
+    private static boolean isCoded(HttpHeaders headers, CharSequence name, Set<String> undone) {
+        if (!headers.contains(name)) {
+            return false;
+        }
+        String codings = headers.getAll(name).stream()
+                .filter(coding -> !CloudEvents.isPlainCoding(coding))
+                .collect(Collectors.joining(", "));
+        if (!codings.isEmpty() && !undone.contains(codings.toLowerCase(Locale.ROOT))) {
+            throw new Problem(
+                    415,
+                    "cannot read the " + name + " " + codings + "; use Content-Encoding: gzip, once",
+                    Map.of("Accept-Encoding", "gzip"));
+        }
+        return !codings.isEmpty();
     }
 
     static Bytes inflate(Bytes sent, DecodeRoom.Turn turn) {
@@ -104,42 +111,12 @@ final class EventBody {
         }
     }
 
-    private static Bytes toUtf8(Bytes body, @Nullable String contentType) {
-        CharSequence name =
-                contentType == null || contentType.indexOf(';') < 0 ? null : HttpUtil.getCharsetAsSequence(contentType);
-        if (name == null) {
-            return body;
+    /** RFC 8259 gives a charset in the content type no effect, and libraries add one that is untrue. */
+    private static Bytes requireUtf8(Bytes body) {
+        if (CloudEvents.isUtf16(body)) {
+            throw new Problem(415, "the body is in UTF-16, but JSON must be UTF-8; no event was taken");
         }
-        try {
-            Charset charset = Charset.forName(
-                    name.toString().split(";", 2)[0].replace("\"", "").strip());
-            if (charset.equals(UTF_8)) {
-                return body;
-            }
-            return recode(body, charset);
-        } catch (IllegalArgumentException e) {
-            throw new Problem(415, "the charset " + name + " is unknown; send UTF-8");
-        } catch (IOException e) {
-            throw Problem.badRequest("the body is not in the charset that it names, " + name);
-        }
-    }
-
-    /** A little at a time, since the whole as characters would take several times the body's size. */
-    private static Bytes recode(Bytes body, Charset charset) throws IOException {
-        ByteArrayOutputStream utf8 = new ByteArrayOutputStream(body.length());
-        try (Reader in = new InputStreamReader(
-                        new ByteArrayInputStream(body.array(), body.offset(), body.length()), charset.newDecoder());
-                Writer out = new OutputStreamWriter(utf8, UTF_8)) {
-            char[] some = new char[8192];
-            for (int read = in.read(some); read >= 0; read = in.read(some)) {
-                out.write(some, 0, read);
-                if (utf8.size() > MAX_BYTES) {
-                    throw new Problem(
-                            413, "the body is over " + (MAX_BYTES >> 20) + " MiB in UTF-8; no event was taken");
-                }
-            }
-        }
-        return Bytes.of(utf8.toByteArray());
+        return body;
     }
 
     private static List<Map.Entry<String, byte[]>> attributes(HttpHeaders headers) {
