@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.InvoiceCheck;
+import dev.switchyard.core.adjustment.InvoiceStanding;
+import dev.switchyard.core.adjustment.LostCorrections;
 import dev.switchyard.core.adjustment.RestateOrder;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.adjustment.Unfinished;
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.job.Aggregate;
@@ -20,6 +25,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.simulator.node.MemorySealedStore;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +104,7 @@ class AdjustmentBookTest {
         // It begins at 100, through a node whose own time is old.
         take(List.of(RestateOrder.dated(RestateRuns.beginning(1, HOUR, "v2", "v2-b0", false), 90)));
         take(1, List.of(RestatedSpans.beginningAPiece(HOUR.startS(), HOUR.endS())));
-        AdjustmentSlice abandon = RestatedSpans.finishing(HOUR.startS(), HOUR.endS());
+        AdjustmentSlice abandon = LostCorrections.abandoning(HOUR.startS(), HOUR.endS());
 
         take(List.of(
                 RestateOrder.dated(abandon, 99),
@@ -119,10 +125,36 @@ class AdjustmentBookTest {
     @Test
     void aRunThatWasSentEarlierDoesNotFollowAnAbandon() {
         take(List.of(
-                RestateOrder.dated(RestatedSpans.finishing(HOUR.startS(), HOUR.endS()), 100),
+                RestateOrder.dated(LostCorrections.abandoning(HOUR.startS(), HOUR.endS()), 100),
                 RestateOrder.dated(RestateRuns.beginning(1, HOUR, "v2", "v2-b0", false), 99)));
 
         assertThat(new RestateRuns(store).all()).isEmpty();
+    }
+
+    @Test
+    void anAbandonedRestatementSpoilsTheInvoicesThatItChangedUntilOneFinishes() {
+        take(List.of(RestatedSpans.beginningAPiece(HOUR.startS(), HOUR.endS())));
+        take(restated(0, row("a", Aggregate.SUM, 10), row("a", Aggregate.SUM, 3)));
+
+        take(List.of(LostCorrections.abandoning(HOUR.startS(), HOUR.endS())));
+        assertThat(check("a").awaited()).isNull();
+        assertThat(check("a").lost()).isNotNull();
+        assertThat(check("b").lost()).isNull();
+
+        take(List.of(RestateRuns.beginning(1, HOUR, "v2", "v2-b0", false)));
+        take(1, List.of(RestatedSpans.finishing(HOUR.startS(), HOUR.endS())));
+        assertThat(check("a").lost()).isNull();
+    }
+
+    private InvoiceCheck check(String tenant) {
+        WindowRun hour = WindowRun.of(HOUR);
+        InvoiceCheck check = new InvoiceCheck(new InvoiceStanding.Query(tenant, List.of(hour))
+                .answer(book.view().newest(), true, Unfinished.in(store)));
+        AdjustmentSpan.of(hour, Selection.of(tenant), Long.MAX_VALUE)
+                .firstPage(book.view())
+                .blocks()
+                .forEach(check::note);
+        return check;
     }
 
     @Test

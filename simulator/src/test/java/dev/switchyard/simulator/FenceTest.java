@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.LostCorrection;
+import dev.switchyard.core.adjustment.LostCorrections;
+import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.block.EventRange;
@@ -115,6 +118,30 @@ class FenceTest {
 
         recompute(UnaryOperator.identity());
         assertThat(ledger.reads().staleBackfills()).singleElement().matches(StaleBackfills.Stale::canBeMended);
+    }
+
+    @Test
+    void abandoningABackupsCorrectionLeavesTheClustersOwnMendUntilThatHasFailed() {
+        tickThrough(1);
+        adjust(new AdjustmentSlice.Basis(0, 5, 5), WINDOW);
+        new Unfinished(List.of(), List.of(new StaleBackfills.Stale(3, WINDOW, BucketSet.ALL, "v1", "v1-b1", null)))
+                .restoreTo(sealed.adjustments());
+        recompute();
+        StaleBackfills.Stale own = ledger.reads().summary().toMend().get(0);
+        offer(List.of(RestateRuns.beginning(1, WINDOW, "v1", "v1-b1", true)));
+        AdjustmentSlice abandon = LostCorrections.abandoning(WINDOW.startS(), WINDOW.endS());
+        tickThrough(3600);
+
+        offer(List.of(abandon, abandon));
+        assertThat(ledger.reads().staleBackfills()).containsExactly(own);
+        assertThat(new RestateRuns(sealed.adjustments()).all()).hasSize(1);
+
+        offer(List.of(own.mendFailed(), abandon));
+        assertThat(ledger.reads().staleBackfills()).isEmpty();
+        assertThat(new RestateRuns(sealed.adjustments()).all()).isEmpty();
+        assertThat(Unfinished.in(sealed.adjustments()).lost())
+                .extracting(LostCorrection::inherited)
+                .containsExactly(true, false);
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.client.api.Usage;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
@@ -193,7 +194,21 @@ class RestateTest {
         assertThatThrownBy(() -> CLUSTER.api().withPatience(Duration.ZERO).usage("crowd", 10, start(large), end(large)))
                 .hasMessageContaining("has begun and not finished");
         restate(large, "v1", "--abandon").exits(0);
-        assertThat(biller.invoice("crowd", large)).isEqualTo(" / users 600 600, vm 600 0");
+        assertThat(CLUSTER.run(
+                                "export",
+                                "--from",
+                                start(large),
+                                "--to",
+                                end(large),
+                                "--tenant",
+                                "crowd",
+                                "--allow-incomplete")
+                        .exits(0)
+                        .stdout())
+                .contains("\"users\",600,", "\"vm\",600,0,")
+                .doesNotContain("peak");
+        restate(large, "right").exits(0);
+        assertThat(biller.invoice("crowd", large)).isEqualTo(" / peak 600 1, users 600 600");
     }
 
     private static Map<String, Object> vm(Instant time, int quota, int running, String session, String name) {
@@ -231,7 +246,7 @@ class RestateTest {
 
     @Test
     @Order(5)
-    void aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedOrAbandoned(@TempDir Path folder) {
+    void aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedAndIsIncompleteIfAbandoned(@TempDir Path folder) {
         Window span = Window.containing(600, Instant.now().getEpochSecond() - 7200);
         biller.backfill(List.of(
                 event("early", start(span), 1), event("poison", end(span).minusSeconds(1), 1)));
@@ -255,8 +270,17 @@ class RestateTest {
                 .contains("--with");
         CLUSTER.run("restate", "--abandon", "--from", start(span), "--to", end(span))
                 .exits(0);
-        assertThat(CLUSTER.run(export).exits(0).stdout())
-                .contains("\"early\",\"calls\",2,2,", "\"poison\",\"calls\",1,1,");
+        assertThat(CLUSTER.run(export).exits(1).stderr()).contains("restated only in part", "--allow-incomplete");
+        Cli allowed = CLUSTER.run("export", "--from", start(span), "--to", end(span), "--allow-incomplete")
+                .exits(0);
+        assertThat(allowed.stdout()).contains("\"early\",\"calls\",2,2,", "\"poison\",\"calls\",1,1,");
+        assertThat(allowed.stderr()).contains("restated only in part");
+        String usage = "/v1/tenants/early/usage?from=" + start(span) + "&to=" + end(span);
+        assertThatThrownBy(() -> CLUSTER.api().get(usage, Usage.class)).hasMessageContaining("restated only in part");
+        assertThat(CLUSTER.api().get(usage + "&incomplete=true", Usage.class))
+                .extracting(Usage::status, Usage::sealed)
+                .containsExactly("incomplete", false);
+        assertThat(biller.invoice("poison", span)).isEqualTo(" / calls 1 1");
 
         assertThat(recorded(restate(span, "v1"))).isEqualTo(2);
         assertThat(CLUSTER.run(export).exits(0).stdout()).contains("\"early\",\"calls\",1,1,");

@@ -40,7 +40,9 @@ public final class RestateCommand extends ClusterCommand {
     @Option(names = "--dry-run", description = "Only show the differences.")
     private boolean dryRun;
 
-    @Option(names = "--abandon", description = "Leave a run that failed half done, so that exports go on.")
+    @Option(
+            names = "--abandon",
+            description = "Leave a run that failed half done. Its span is then incomplete until it is restated.")
     private boolean abandon;
 
     @Override
@@ -55,9 +57,11 @@ public final class RestateCommand extends ClusterCommand {
         String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip()) + "&log_time="
                 + ClusterApi.escape(operator.logTime());
         if (abandon) {
-            return out.result(
-                    Map.of("spans", operator.postOnce("/v1/restate/abandon" + span, Duration.ofSeconds(30))),
-                    "Exports no longer wait for a restatement within this span. Its windows stay as they are.");
+            JsonNode spans = operator.postOnce("/v1/restate/abandon" + span, Duration.ofSeconds(30));
+            return out.result(Map.of("spans", spans), """
+                    What was unfinished in this span stays as it is, and counts as incomplete: `export` needs --allow-incomplete \
+                    for it, and `usage` incomplete=true.
+                    If the cluster is restating the backfills of a recomputed window there, that goes on unless it has failed.""");
         }
         String query = span + "&with=" + ClusterApi.escape(version) + "&dry_run=" + dryRun;
         JsonNode reply = operator.postOnce("/v1/restate" + query, TIMEOUT);

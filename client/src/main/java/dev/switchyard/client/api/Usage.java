@@ -18,11 +18,13 @@ public record Usage(
         List<Part> windows,
         @Nullable List<MeterTotal> totals,
         @Nullable List<MeterTotal> adjustedTotals) {
+    /** @param settled whether an incomplete window, which never says that it is sealed, has stopped changing */
     public record Part(
             Instant start,
             String status,
             long version,
             boolean sealed,
+            boolean settled,
             @Nullable Instant asOf,
             @Nullable List<Row> totals) {}
 

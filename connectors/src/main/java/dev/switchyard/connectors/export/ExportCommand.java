@@ -29,7 +29,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedSet;
+import java.util.SortedMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -81,7 +81,10 @@ public final class ExportCommand implements Subcommand {
     @Option(names = "--allow-unsealed", description = "Also take final windows that late events can still change.")
     private boolean allowUnsealed;
 
-    @Option(names = "--allow-incomplete", description = "Also take windows that may have lost events before a restore.")
+    @Option(
+            names = "--allow-incomplete",
+            description =
+                    "Also take windows that may have lost events before a restore, or whose correction was abandoned.")
     private boolean allowIncomplete;
 
     @Option(names = "--wait", paramLabel = "TIME", description = "How long to wait for windows that are not ready.")
@@ -138,19 +141,22 @@ public final class ExportCommand implements Subcommand {
         // The first wait lets the windows' states be read, and the second covers what came meanwhile.
         awaitCorrections(reads, chosen);
         List<Span> tiles = chosen.tiles(sizesS);
-        SortedSet<Window> incomplete = reads.await(tiles, allowUnsealed, wait);
+        SortedMap<Window, Boolean> incomplete = reads.await(tiles, allowUnsealed, wait);
         if (!incomplete.isEmpty()) {
             out.note("WARNING: events may be missing from " + Text.count(incomplete.size(), "incomplete window")
-                    + ", the first " + incomplete.first() + " and the last " + incomplete.last() + ".");
+                    + ", the first " + incomplete.firstKey() + " and the last " + incomplete.lastKey() + ".");
         }
         Restating before = awaitCorrections(reads, chosen);
+        reads.lostCorrections(chosen.from(), chosen.to()).forEach(lost -> out.note("WARNING: " + lost + "."));
+        long unsettled =
+                incomplete.values().stream().filter(settled -> !settled).count();
         Export export = span == null
                 ? new PeriodExport(reads, tiles, tenant, chosenFormat())
                 : new WindowExport(reads, span, tenant, chosenFormat());
         return writer -> {
             Export.Summary summary = export.writeTo(writer);
             before.requireNoneSince();
-            return summary;
+            return new Export.Summary(summary.windows(), summary.rows(), summary.unsealed() + unsettled);
         };
     }
 

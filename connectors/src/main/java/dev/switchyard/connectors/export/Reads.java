@@ -5,8 +5,6 @@ import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Usage;
 import dev.switchyard.client.api.WindowState;
-import dev.switchyard.connectors.ClusterFacts;
-import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -15,13 +13,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +36,17 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
     /** A window's state is the same for every tenant, so any name will do to ask for it. */
     private static final String ANY_TENANT = "-";
 
+    private record LostSpan(Instant from, Instant to, String detail) {}
+
     /**
      * Waits until every window is sealed, or final if that is allowed. Refuses if one is not by then.
      *
-     * @return the windows that are incomplete
+     * @return the windows that are incomplete, each with whether it has stopped changing
      */
-    SortedSet<Window> await(List<Span> spans, boolean allowUnsealed, Duration wait) throws InterruptedException {
-        SortedSet<Window> incomplete =
-                new TreeSet<>(Comparator.comparingLong(Window::startS).thenComparingLong(Window::sizeS));
+    SortedMap<Window, Boolean> await(List<Span> spans, boolean allowUnsealed, Duration wait)
+            throws InterruptedException {
+        SortedMap<Window, Boolean> incomplete =
+                new TreeMap<>(Comparator.comparingLong(Window::startS).thenComparingLong(Window::sizeS));
         long deadlineNs = System.nanoTime() + wait.toNanos();
         for (Span span : spans) {
             for (Span part : span.parts(WINDOWS_A_REQUEST)) {
@@ -53,6 +54,20 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
             }
         }
         return incomplete;
+    }
+
+    /** Refuses a period with a correction that will never be finished, unless that is allowed. Returns what they are. */
+    List<String> lostCorrections(Instant from, Instant to) {
+        String query = onlyTenant == null ? "" : "?tenant=" + ClusterApi.escape(onlyTenant);
+        List<String> lost = Stream.of(api.get("/v1/lost-corrections" + query, LostSpan[].class))
+                .filter(span -> span.from.isBefore(to) && from.isBefore(span.to))
+                .map(LostSpan::detail)
+                .toList();
+        if (!lost.isEmpty() && !allowIncomplete) {
+            throw Failure.refused(
+                    "nothing was exported: " + lost.get(0) + ". Add --allow-incomplete to take what there is");
+        }
+        return lost;
     }
 
     /** For the read of one window. */
@@ -79,22 +94,16 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
         }
     }
 
-    private void await(Span part, boolean allowUnsealed, long deadlineNs, Set<Window> incomplete)
+    private void await(Span part, boolean allowUnsealed, long deadlineNs, Map<Window, Boolean> incomplete)
             throws InterruptedException {
-        Settings settings = allowIncomplete ? ClusterFacts.of(api).settings() : null;
         Span left = part;
         while (true) {
             Usage.Part unready = null;
             for (Usage.Part each : states(left)) {
-                boolean sealed = each.sealed();
-                Instant asOf = each.asOf();
-                if (settings != null && asOf != null && each.status().equals(INCOMPLETE)) {
-                    // It never says that it is sealed, but stops changing when any other window would.
-                    Window window = new Window(part.sizeS(), each.start().getEpochSecond());
-                    sealed = asOf.getEpochSecond() >= settings.sealsAtS(window);
-                    incomplete.add(window);
+                if (each.status().equals(INCOMPLETE)) {
+                    incomplete.put(new Window(part.sizeS(), each.start().getEpochSecond()), each.settled());
                 }
-                if (!(allowUnsealed ? asOf != null : sealed)) {
+                if (!(allowUnsealed ? each.asOf() != null : each.sealed() || each.settled())) {
                     unready = each;
                     break;
                 }
@@ -105,7 +114,7 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
             left = new Span(part.sizeS(), unready.start(), part.to());
             if (System.nanoTime() - deadlineNs >= 0) {
                 String why = unready.asOf() != null
-                        ? "is not sealed, so late events can still change it"
+                        ? "is not sealed, so late events or a recompute can still change it"
                         : "is still pending";
                 throw Failure.refused(
                         "nothing was exported. Window " + left.window(0) + " " + why + ": use --wait, or end earlier");

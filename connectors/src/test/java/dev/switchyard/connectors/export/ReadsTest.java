@@ -2,6 +2,7 @@ package dev.switchyard.connectors.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -35,6 +36,7 @@ class ReadsTest {
             false);
 
     private volatile String totals = "[]";
+    private volatile String state = "\"status\":\"final\",\"sealed\":true";
 
     ReadsTest() throws IOException {
         node.createContext("/", exchange -> reply(exchange, 403, "{}"));
@@ -52,6 +54,25 @@ class ReadsTest {
         reads.await(List.of(new Span(60, Instant.EPOCH, Instant.ofEpochSecond(120))), false, Duration.ZERO);
 
         assertThat(windowsServed).hasValue(2);
+    }
+
+    @Test
+    void anIncompleteWindowIsTakenOnlyOnceTheClusterSaysThatItHasStoppedChanging() throws InterruptedException {
+        Reads allowing = new Reads(reads.api(), "acme", true);
+        String longOverdue =
+                "\"status\":\"incomplete\",\"sealed\":false,\"as_of\":\"2027-01-01T00:00:00Z\",\"settled\":";
+
+        state = longOverdue + false;
+        assertThatThrownBy(() -> allowing.await(List.of(SPAN), false, Duration.ZERO))
+                .hasMessageContaining("can still change it");
+        assertThat(allowing.await(List.of(SPAN), true, Duration.ZERO))
+                .hasSize(5)
+                .doesNotContainValue(true);
+
+        state = longOverdue + true;
+        assertThat(allowing.await(List.of(SPAN), false, Duration.ZERO))
+                .hasSize(5)
+                .doesNotContainValue(false);
     }
 
     @Test
@@ -103,8 +124,7 @@ class ReadsTest {
                 200,
                 starts.stream()
                         .map(start ->
-                                "{\"start\":\"%s\",\"status\":\"final\",\"version\":1,\"sealed\":true,\"totals\":%s}"
-                                        .formatted(start, totals))
+                                "{\"start\":\"%s\",%s,\"version\":1,\"totals\":%s}".formatted(start, state, totals))
                         .collect(Collectors.joining(",", "{\"sealed\":true,\"windows\":[", "]}")));
     }
 

@@ -25,6 +25,7 @@ public final class AdjustmentBook {
         if (!new RestateOrder(store).admits(slice, timeS)
                 || new RestateRuns(store).take(slice)
                 || new RestatedSpans(store).take(slice, newest)
+                || new LostCorrections(store).take(basis)
                 || new Restaters(store).take(basis)
                 || new StaleBackfills(store).take(basis)) {
             return;

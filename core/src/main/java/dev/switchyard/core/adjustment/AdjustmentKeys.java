@@ -15,6 +15,8 @@ final class AdjustmentKeys {
     static final byte[] RUNS = key('L');
     static final byte[] BEGUN = key('O');
     static final byte[] UNFINISHED = key('U');
+    static final byte[] LOST = key('G');
+    static final byte[] FAILED_MENDS = key('M');
 
     private AdjustmentKeys() {}
 

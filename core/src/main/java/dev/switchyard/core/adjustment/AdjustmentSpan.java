@@ -34,37 +34,17 @@ public record AdjustmentSpan(
     /**
      * @param throughPosition the newest that this page took into account, and that the later ones must
      * @param more whether another page may follow
-     * @param stale whether some of the span's backfills are {@linkplain StaleBackfills yet to be put right}
-     * @param unfinished all that were restated in part when it was read
      */
-    public record Page(
-            List<AdjustmentBlock> blocks,
-            long throughPosition,
-            boolean more,
-            boolean stale,
-            List<Unfinished.Span> unfinished) {
-        public Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more) {
-            this(blocks, throughPosition, more, false, List.of());
-        }
-
+    public record Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more) {
         public Bytes encode() {
             Encoder out = new Encoder();
             out.putList(blocks, block -> block.write(out));
-            return out.putVarint(throughPosition)
-                    .putBoolean(more)
-                    .putBoolean(stale)
-                    .putList(unfinished, out::putJson)
-                    .bytes();
+            return out.putVarint(throughPosition).putBoolean(more).bytes();
         }
 
         public static Page decode(Bytes bytes) {
             Decoder in = new Decoder(bytes);
-            return new Page(
-                    in.getList(AdjustmentBlock::read),
-                    in.getVarint(),
-                    in.getBoolean(),
-                    in.getBoolean(),
-                    in.getList(each -> each.getJson(Unfinished.Span.class)));
+            return new Page(in.getList(AdjustmentBlock::read), in.getVarint(), in.getBoolean());
         }
     }
 
@@ -82,14 +62,6 @@ public record AdjustmentSpan(
         return new AdjustmentSpan(first, untilS, rows, afterPosition, page.throughPosition, place);
     }
 
-    private boolean includes(StaleBackfills.Stale stale) {
-        Window window = stale.window();
-        return window.sizeS() == first.sizeS()
-                && first.startS() <= window.startS()
-                && window.startS() < untilS
-                && buckets().anyMatch(stale.buckets()::contains);
-    }
-
     private IntStream buckets() {
         String tenant = rows.tenant();
         return tenant != null
@@ -97,8 +69,7 @@ public record AdjustmentSpan(
                 : Objects.requireNonNullElse(rows.buckets(), BucketSet.ALL).stream();
     }
 
-    /** @param unfinished of the same moment as the view */
-    public Page firstPage(AdjustmentView all, Unfinished unfinished) {
+    public Page firstPage(AdjustmentView all) {
         AdjustmentView view = all.through(throughPosition);
         String tenant = rows.tenant();
         List<AdjustmentBlock> found = new ArrayList<>();
@@ -119,11 +90,6 @@ public record AdjustmentSpan(
                 view.visit(after.window, after.position, untilS, bucket, gather);
             }
         });
-        return new Page(
-                found,
-                view.newest(),
-                !hasRoom.getAsBoolean(),
-                unfinished.stale().stream().anyMatch(this::includes),
-                unfinished.spans());
+        return new Page(found, view.newest(), !hasRoom.getAsBoolean());
     }
 }

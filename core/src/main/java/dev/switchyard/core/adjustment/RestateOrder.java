@@ -22,7 +22,8 @@ public record RestateOrder(SortedStore store) {
         AdjustmentSlice.Basis basis = slice.basis();
         boolean begins = basis.partition() == RestateRuns.BEGINS;
         long sentS = basis.restatements();
-        if ((!begins && basis.partition() != RestatedSpans.FINISHES) || sentS == 0) {
+        boolean abandons = basis.partition() == LostCorrections.ABANDONS || basis.partition() == RestatedSpans.FINISHES;
+        if (!(begins || abandons) || sentS == 0) {
             return true;
         }
         String build = begins ? basis.builds().values().iterator().next() : "";

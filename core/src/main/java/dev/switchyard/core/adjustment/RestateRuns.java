@@ -70,9 +70,11 @@ public record RestateRuns(SortedStore store) {
         }
     }
 
-    /** An operator has given that span up. */
-    void endWithin(long fromS, long untilS) {
-        list().removeIf(run -> fromS <= run.fromS && run.untilS <= untilS);
+    /** An operator has given that span up, but for the mends of some windows. */
+    void endWithin(long fromS, long untilS, List<Window> mending) {
+        list().removeIf(run -> fromS <= run.fromS
+                && run.untilS <= untilS
+                && !(run.yields && mending.contains(new Window(run.untilS - run.fromS, run.fromS))));
     }
 
     private StoredList<Run> list() {

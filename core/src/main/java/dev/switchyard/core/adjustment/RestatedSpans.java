@@ -13,7 +13,7 @@ public record RestatedSpans(SortedStore store) {
         return mark(BEGINS_A_PIECE, fromS, untilS);
     }
 
-    /** It also finishes what earlier runs left undone within the span. Without a run, it abandons them. */
+    /** It also finishes what earlier runs left undone within the span. Releases up to 0.4 abandoned with it, without a run. */
     public static AdjustmentSlice finishing(long fromS, long untilS) {
         return mark(FINISHES, fromS, untilS);
     }
@@ -41,15 +41,25 @@ public record RestatedSpans(SortedStore store) {
             beginAPiece(fromS, untilS, Unfinished.in(store).wholeThrough(newestPosition));
         } else if (basis.partition() == FINISHES) {
             if (slice.run() == 0) {
-                new RestateRuns(store).endWithin(fromS, untilS);
+                new RestateRuns(store).endWithin(fromS, untilS, List.of());
             }
-            unfinishedList().removeIf(span -> span.fromS() >= fromS && span.untilS() <= untilS);
+            finishWithin(fromS, untilS);
             new StaleBackfills(store).forgetWithin(fromS, untilS);
-            all().stream()
-                    .filter(span -> span.fromS() >= fromS && span.untilS() <= untilS)
-                    .forEach(span -> put(new RestatedSpan(span.fromS(), span.untilS(), span.pieces(), true)));
+            new LostCorrections(store).forgetWithin(fromS, untilS);
         }
         return basis.partition() == BEGINS_A_PIECE || basis.partition() == FINISHES;
+    }
+
+    /** Returns those that were unfinished. */
+    List<Unfinished.Span> finishWithin(long fromS, long untilS) {
+        List<Unfinished.Span> within = unfinished().stream()
+                .filter(span -> span.fromS() >= fromS && span.untilS() <= untilS)
+                .toList();
+        unfinishedList().removeIf(within::contains);
+        all().stream()
+                .filter(span -> span.fromS() >= fromS && span.untilS() <= untilS)
+                .forEach(span -> put(new RestatedSpan(span.fromS(), span.untilS(), span.pieces(), true)));
+        return within;
     }
 
     void beginAPiece(long fromS, long untilS, long afterPosition) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StaleBackfills(SortedStore store) {
     private static final int MARK = -5;
+    private static final int MEND_FAILED = -10;
 
     /** Stands for an epoch of an earlier cluster. */
     private static final long INHERITED = -1;
@@ -116,8 +117,21 @@ public record StaleBackfills(SortedStore store) {
 
         /** Says that a build has restated it. The epoch stands where a backfill counts restatements. */
         public AdjustmentSlice mended(Map<String, String> builds) {
+            return mark(MARK, builds);
+        }
+
+        /** Says that the cluster has tried, so that an operator may abandon it. */
+        public AdjustmentSlice mendFailed() {
+            return mark(MEND_FAILED, Map.of());
+        }
+
+        private AdjustmentSlice mark(int kind, Map<String, String> builds) {
             return AdjustmentSlice.empty(
-                    new AdjustmentSlice.Basis(MARK, window.startS(), window.endS(), EventRange.ALL, epoch, builds));
+                    new AdjustmentSlice.Basis(kind, window.startS(), window.endS(), EventRange.ALL, epoch, builds));
+        }
+
+        private boolean isWithin(long fromS, long untilS) {
+            return fromS <= window.startS() && window.endS() <= untilS;
         }
     }
 
@@ -202,21 +216,40 @@ public record StaleBackfills(SortedStore store) {
 
     /** Returns whether it was a mark. */
     boolean take(AdjustmentSlice.Basis basis) {
+        Predicate<Stale> named = each -> each.epoch == basis.restatements()
+                && each.window.startS() == basis.from()
+                && each.window.endS() == basis.through();
         if (basis.partition() == MARK) {
-            list().removeIf(each -> each.epoch == basis.restatements()
-                    && each.window.startS() == basis.from()
-                    && each.window.endS() == basis.through());
+            list().removeIf(named);
+        } else if (basis.partition() == MEND_FAILED) {
+            List<Stale> listed = all();
+            failed().removeIf(named.or(each -> !listed.contains(each)));
+            listed.stream().filter(named).forEach(failed()::add);
         }
-        return basis.partition() == MARK;
+        return basis.partition() == MARK || basis.partition() == MEND_FAILED;
     }
 
-    /** An operator has restated that span, or given it up. */
+    /** An operator has restated that span. */
     void forgetWithin(long fromS, long untilS) {
-        list().removeIf(each -> fromS <= each.window.startS() && each.window.endS() <= untilS);
+        list().removeIf(each -> each.isWithin(fromS, untilS));
+    }
+
+    /** Takes those off the list that cannot be mended here, or whose mend has failed, and returns them. */
+    List<Stale> giveUpWithin(long fromS, long untilS) {
+        List<Stale> tried = failed().all();
+        List<Stale> hopeless = all().stream()
+                .filter(each -> each.isWithin(fromS, untilS) && (!each.canBeMended() || tried.contains(each)))
+                .toList();
+        list().removeIf(hopeless::contains);
+        return hopeless;
     }
 
     void inherit(Stale old) {
         list().add(new Stale(INHERITED, old.window, old.buckets, old.version, old.build, old.like));
+    }
+
+    private StoredList<Stale> failed() {
+        return new StoredList<>(store, AdjustmentKeys.FAILED_MENDS, Stale.class);
     }
 
     private StoredList<Stale> list() {

@@ -1,14 +1,27 @@
 package dev.switchyard.core.adjustment;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The corrections that have begun, and that the adjustments do not yet hold whole. A backup carries them. */
-public record Unfinished(List<Span> spans, List<StaleBackfills.Stale> stale) {
+/**
+ * The corrections that have begun, and that the adjustments do not yet hold whole. A backup carries them.
+ *
+ * @param lost those that nothing waits for any more; releases up to 0.4 listed none
+ */
+public record Unfinished(
+        List<Span> spans,
+        List<StaleBackfills.Stale> stale,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<LostCorrection> lost) {
     public static final Unfinished NONE = new Unfinished(List.of(), List.of());
+
+    public Unfinished(List<Span> spans, List<StaleBackfills.Stale> stale) {
+        this(spans, stale, List.of());
+    }
 
     /**
      * One that is restated in part.
@@ -27,13 +40,17 @@ public record Unfinished(List<Span> spans, List<StaleBackfills.Stale> stale) {
     }
 
     public static Unfinished in(SortedStore store) {
-        return new Unfinished(new RestatedSpans(store).unfinished(), new StaleBackfills(store).all());
+        return new Unfinished(
+                new RestatedSpans(store).unfinished(),
+                new StaleBackfills(store).all(),
+                new LostCorrections(store).all());
     }
 
     /** A restored cluster lacks the events to finish them, so they stay until an operator abandons them. */
     public void restoreTo(SortedStore store) {
         spans.forEach(span -> new RestatedSpans(store).beginAPiece(span.fromS, span.untilS, span.afterPosition));
         stale.forEach(new StaleBackfills(store)::inherit);
+        lost.forEach(each -> new LostCorrections(store).add(each.asInherited()));
     }
 
     /** The stale backfills that this cluster will restate by itself. */
@@ -41,6 +58,7 @@ public record Unfinished(List<Span> spans, List<StaleBackfills.Stale> stale) {
         return stale.stream().filter(StaleBackfills.Stale::canBeMended).toList();
     }
 
+    /** Whether invoices wait for some. */
     public boolean any() {
         return !spans.isEmpty() || !stale.isEmpty();
     }

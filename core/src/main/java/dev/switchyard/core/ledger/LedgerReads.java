@@ -1,6 +1,7 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.History;
@@ -21,11 +22,13 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The questions that the ledger answers. Use it on the ledger's thread, before the next entry is applied. */
@@ -139,6 +142,22 @@ public final class LedgerReads {
         return archive.adjustments.view().through(restoration.isAwaited() ? 0 : Long.MAX_VALUE);
     }
 
+    public InvoiceStanding invoiceStanding(InvoiceStanding.Query query) {
+        AdjustmentView view = adjustments();
+        return query.answer(view.newest(), query.runs().stream().allMatch(this::isSealed), Unfinished.in(view.store()));
+    }
+
+    /** It looks at only those windows that are overdue or recent, and at the first, which a restore would hide. */
+    private boolean isSealed(WindowRun run) {
+        long throughS = sealedThroughS();
+        return run.count() == 0
+                || (isSealed(run.window(0))
+                        && LongStream.range(0, run.count())
+                                .mapToObj(back -> run.window(run.count() - 1 - back))
+                                .takeWhile(window -> settings.sealsAtS(window) > throughS)
+                                .allMatch(this::isSealed));
+    }
+
     /** The adjustments up to it came from a backup. */
     public long inheritedPosition() {
         return restoration.inheritedPosition();
@@ -172,12 +191,12 @@ public final class LedgerReads {
         return restoration.report();
     }
 
-    /** The position of the newest change. */
     /** Every window that is due by this tick has sealed. */
     public long sealedThroughS() {
         return progress.sealedThroughS();
     }
 
+    /** The position of the newest change. */
     public long position() {
         return book.position();
     }

@@ -15,7 +15,6 @@ import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.SortedStore;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.ledger.reply.Selection;
@@ -290,8 +289,8 @@ class BackfillerTest implements Backfiller.Host {
         int pages = 0;
         AdjustmentSpan left = AdjustmentSpan.of(WindowRun.of(WINDOW), Selection.ALL, Long.MAX_VALUE);
         for (; left != null; pages++) {
-            AdjustmentSpan.Page page = AdjustmentSpan.Page.decode(
-                    left.firstPage(book.view(), Unfinished.NONE).encode());
+            AdjustmentSpan.Page page =
+                    AdjustmentSpan.Page.decode(left.firstPage(book.view()).encode());
             page.blocks()
                     .forEach(block -> LongStream.rangeClosed(block.position(), block.lastPosition())
                             .forEach(positions::add));

@@ -74,6 +74,7 @@ public final class BackfillMender implements AutoCloseable {
                 Restatement.mend(node, stale);
             } catch (RuntimeException e) {
                 causes.add(stale.window() + ": " + Futures.cause(e).getMessage());
+                node.ledger().adjustments().offer(stale.mendFailed()).join();
             }
         }
         if (causes.isEmpty()) {

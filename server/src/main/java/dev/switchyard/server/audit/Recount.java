@@ -9,6 +9,7 @@ import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.rows.RowDifference;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowShare;
+import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.BucketSet;
@@ -16,6 +17,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.http.Problem;
@@ -169,7 +171,7 @@ final class Recount {
                 List<Bytes> rows = sealed.getOrDefault(i, List.of());
                 List<AdjustmentBlock> blocks = earlier.getOrDefault(window, List.of());
                 if (incomplete.contains(window) && hasInherited(blocks, cut.inheritedPosition())) {
-                    blocks = withoutOutdated(
+                    blocks = withPeaksOfParts(
                             blocks, cut.inheritedPosition(), ofParts(window, piece, cut.inheritedPosition()));
                 }
                 RowTable adjusted = adjusted(rows, blocks, Long.MAX_VALUE);
@@ -197,28 +199,52 @@ final class Recount {
         return blocks.stream().anyMatch(block -> block.position() <= inheritedPosition);
     }
 
-    /** The piece's adjustments of the smaller windows in this one. */
+    /** The piece's adjustments of the smallest windows in this one. */
     private List<AdjustmentBlock> ofParts(Window window, Piece piece, long throughPosition) {
         List<Long> smallerS = settings.windowsS().stream()
                 .filter(sizeS -> sizeS < window.sizeS())
+                .limit(1)
                 .toList();
         return fetch(smallerS, new Piece(window, piece.buckets, piece.rows), 0, throughPosition);
     }
 
     /**
-     * Leaves out a backup's largest, smallest and latest amounts that its cluster restated in the window's parts alone.
-     * Periods take those from the parts, and a difference that replaces would bring the old amount back.
+     * Where a backup's cluster restated a largest, smallest or latest amount in the window's parts alone, puts the parts'
+     * amounts in the place of the window's. A difference that replaces would otherwise bring the old amount back.
+     *
+     * @param ofParts all of one size, and each window's in order
      */
-    static List<AdjustmentBlock> withoutOutdated(
+    static List<AdjustmentBlock> withPeaksOfParts(
             List<AdjustmentBlock> blocks, long inheritedPosition, List<AdjustmentBlock> ofParts) {
         RowTable restated = new RowTable();
         ofParts.stream().filter(AdjustmentBlock::restated).forEach(block -> restated.addAll(block.rows()));
-        Predicate<RowReader> kept = row -> RowDifference.subtracts(row.aggregate()) || !restated.hasSeriesOf(row);
-        return blocks.stream()
+        Predicate<RowReader> outdated = row -> !RowDifference.subtracts(row.aggregate()) && restated.hasSeriesOf(row);
+        Map<Window, RowTable> parts = new HashMap<>();
+        ofParts.forEach(block -> parts.computeIfAbsent(block.window(), first -> new RowTable())
+                .addAll(RowReader.rowsWhere(outdated, block.rows())));
+        Encoder peaks = new Encoder();
+        parts.values().forEach(part -> writeAmountsAlone(part, peaks));
+        Stream<AdjustmentBlock> first = blocks.stream()
+                .filter(block -> block.position() <= inheritedPosition)
+                .limit(1)
+                .map(block -> block.narrowedTo(peaks.bytes()));
+        Stream<AdjustmentBlock> rest = blocks.stream()
                 .map(block -> block.position() > inheritedPosition
                         ? block
-                        : block.narrowedTo(RowReader.rowsWhere(kept, block.rows())))
-                .toList();
+                        : block.narrowedTo(RowReader.rowsWhere(outdated.negate(), block.rows())));
+        return Stream.concat(first, rest).toList();
+    }
+
+    /** With no count, and as amounts that merge, though a restated one has replaced its own window's. */
+    private static void writeAmountsAlone(RowTable part, Encoder out) {
+        for (RowReader row = new RowReader(part.encode()); row.next(); ) {
+            RowState state = row.state();
+            new RowState()
+                    .set(0, state.amount())
+                    .at(state.timeNanos())
+                    .declared(state.isDeclared())
+                    .write(out.putRaw(row.seriesBytes()));
+        }
     }
 
     /** What was computed again comes last, or a maximum that an earlier cluster restated would replace it. */

@@ -2,8 +2,6 @@ package dev.switchyard.server.audit;
 
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
-import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Settings;
@@ -19,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Which windows a restatement takes. A period's total comes from its largest, so it lacks one that covers only part of those. */
 final class RestateBounds {
-    /** How long after its window is due to seal a mend is taken to have failed. */
-    private static final long MEND_S = 600;
-
     private RestateBounds() {}
 
     /** The windows that lie partly in the span, smallest first. */
@@ -119,22 +114,6 @@ final class RestateBounds {
                     "only a whole span can be abandoned: "
                             + RestatedSpan.unfinished(
                                     met.get(0).fromS(), met.get(0).untilS()));
-        }
-    }
-
-    /** Giving up a backup's stale backfills also ends the cluster's own mends in the span, so those get their time first. */
-    static void requireOwnMendsFirst(Window span, Unfinished unfinished, Settings settings, long nowS) {
-        if (unfinished.stale().stream().noneMatch(stale -> !stale.canBeMended() && holds(span, stale.window()))) {
-            return;
-        }
-        for (StaleBackfills.Stale own : unfinished.toMend()) {
-            long untilS = settings.sealsAtS(own.window()) + MEND_S;
-            if (holds(span, own.window()) && nowS < untilS) {
-                throw new Problem(
-                        409,
-                        "a recompute is still putting the backfills of %s right; try again shortly, or from %s if that fails"
-                                .formatted(own.window(), Instant.ofEpochSecond(untilS)));
-            }
         }
     }
 

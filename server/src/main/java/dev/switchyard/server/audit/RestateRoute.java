@@ -1,7 +1,7 @@
 package dev.switchyard.server.audit;
 
+import dev.switchyard.core.adjustment.LostCorrections;
 import dev.switchyard.core.adjustment.RestateOrder;
-import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
@@ -51,7 +51,24 @@ public final class RestateRoute implements AutoCloseable {
                 Route.post("/v1/restate", Access.OPERATE, this::post)
                         .withQuery("from", "to", "with", "dry_run", "log_time"),
                 Route.post("/v1/restate/abandon", Access.OPERATE, this::abandon).withQuery("from", "to", "log_time"),
-                Route.get("/v1/restated-spans", Access.READ, request -> spans()));
+                Route.get("/v1/restated-spans", Access.READ, request -> spans()),
+                Route.get("/v1/lost-corrections", Access.READ, this::lost).withQuery("tenant"));
+    }
+
+    private record LostSpan(Instant from, Instant to, String detail) {}
+
+    private CompletableFuture<Response> lost(Request request) {
+        String tenant = request.visibleTenant();
+        return node.ledger()
+                .adjustments()
+                .cut()
+                .thenApply(cut -> Response.json(cut.unfinished().lost().stream()
+                        .filter(lost -> lost.mayConcern(tenant))
+                        .map(lost -> new LostSpan(
+                                Instant.ofEpochSecond(lost.fromS()),
+                                Instant.ofEpochSecond(lost.untilS()),
+                                lost.describe()))
+                        .toList()));
     }
 
     private CompletableFuture<Response> spans() {
@@ -69,18 +86,15 @@ public final class RestateRoute implements AutoCloseable {
         RemoteAdjustments ledger = node.ledger().adjustments();
         Window asked = new Window(untilS - fromS, fromS);
         return ledger.cut()
-                .thenAccept(cut -> {
-                    RestateBounds.requireAbandonable(
-                            asked,
-                            cut.restated(),
-                            cut.unfinished().toMend().stream()
-                                    .filter(stale -> !cut.due().contains(stale))
-                                    .map(StaleBackfills.Stale::window)
-                                    .toList());
-                    RestateBounds.requireOwnMendsFirst(
-                            asked, cut.unfinished(), node.settings(), seenLogTimeS.getAsLong());
-                })
-                .thenCompose(checked -> ledger.offer(RestateOrder.dated(RestatedSpans.finishing(fromS, untilS), sentS)))
+                .thenAccept(cut -> RestateBounds.requireAbandonable(
+                        asked,
+                        cut.restated(),
+                        cut.unfinished().toMend().stream()
+                                .filter(stale -> !cut.due().contains(stale))
+                                .map(StaleBackfills.Stale::window)
+                                .toList()))
+                .thenCompose(
+                        checked -> ledger.offer(RestateOrder.dated(LostCorrections.abandoning(fromS, untilS), sentS)))
                 .thenCompose(cursor -> ledger.cut())
                 .thenApply(cut -> {
                     if (cut.unfinished().spans().stream()

@@ -3,6 +3,7 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.RestatedSpans;
@@ -32,17 +33,28 @@ final class AdjustmentQuestions {
 
     static Map<Integer, Function<Decoder, Question>> byMethod() {
         return Map.of(
-                LedgerWire.ADJUST, in -> adjust(AdjustmentSlice.read(in)),
-                LedgerWire.ADJUSTMENT_PAGE, in -> page(in.getJson(RemoteAdjustments.PageQuery.class), in.getVarint()),
-                LedgerWire.ADJUSTMENT_BLOCKS, in -> blocks(in.getJson(AdjustmentSpan.class)),
-                LedgerWire.ADJUSTMENT_CUT, in -> cut(),
-                LedgerWire.ADJUSTMENT_FRAMES, in -> frames(in.getVarint(), in.getVarint()));
+                LedgerWire.ADJUST,
+                in -> adjust(AdjustmentSlice.read(in)),
+                LedgerWire.ADJUSTMENT_PAGE,
+                in -> page(in.getJson(RemoteAdjustments.PageQuery.class), in.getVarint()),
+                LedgerWire.ADJUSTMENT_BLOCKS,
+                in -> blocks(in.getJson(AdjustmentSpan.class)),
+                LedgerWire.ADJUSTMENT_CUT,
+                in -> cut(),
+                LedgerWire.INVOICE_STANDING,
+                in -> standing(in.getJson(InvoiceStanding.Query.class)),
+                LedgerWire.ADJUSTMENT_FRAMES,
+                in -> frames(in.getVarint(), in.getVarint()));
     }
 
     private static Question adjust(AdjustmentSlice slice) {
         return Question.of(reads ->
                         Json.encode(reads.adjustments().standing(slice.basis().partition())))
                 .after(Offer.of(slice));
+    }
+
+    private static Question standing(InvoiceStanding.Query query) {
+        return Question.of(reads -> Json.encode(reads.invoiceStanding(query))).after(null);
     }
 
     private static Question cut() {
@@ -94,14 +106,7 @@ final class AdjustmentQuestions {
     }
 
     private static Question blocks(AdjustmentSpan span) {
-        return Question.inTwoParts(
-                        reads -> {
-                            AdjustmentView view = reads.adjustments();
-                            Unfinished unfinished = Unfinished.in(view.store());
-                            return () -> span.firstPage(view, unfinished).encode();
-                        },
-                        threads -> threads.of(span.rows()))
-                .after(null);
+        return read(view -> span.firstPage(view).encode(), threads -> threads.of(span.rows()));
     }
 
     private static Question read(Function<AdjustmentView, Bytes> answer, Function<Readers, Executor> threads) {

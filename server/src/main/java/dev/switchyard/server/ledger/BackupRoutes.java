@@ -75,14 +75,17 @@ public final class BackupRoutes {
 
     /** An older command leaves out what it does not know, and calls its file whole. All of them ask for windows. */
     private CompletableFuture<Void> requireFormat(Request request) {
-        if (request.number("format", 0, Integer.MAX_VALUE, 0) >= BackupFormat.FORMAT) {
+        long format = request.number("format", 0, Integer.MAX_VALUE, 0);
+        if (format >= BackupFormat.FORMAT) {
             return CompletableFuture.completedFuture(null);
         }
         return ledger.history().thenAcceptBoth(adjustments.cut(), (history, cut) -> {
             boolean hasNewFields = history.stream()
                     .anyMatch(each ->
                             each.eras().size() > 1 || !each.newest().holds().isEmpty());
-            if (hasNewFields || cut.newest() > 0 || cut.unfinished().any()) {
+            boolean needsThird =
+                    hasNewFields || cut.newest() > 0 || cut.unfinished().any();
+            if ((format < 3 && needsThird) || !cut.unfinished().lost().isEmpty()) {
                 throw new Problem(
                         409,
                         "this backup command is older than the cluster, and could leave part of its history out; upgrade it");

@@ -1,6 +1,7 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
@@ -23,6 +24,8 @@ public interface LedgerClient {
 
     /** The span's first page. */
     CompletableFuture<AdjustmentSpan.Page> adjustmentsOf(AdjustmentSpan span);
+
+    CompletableFuture<InvoiceStanding> invoiceStanding(InvoiceStanding.Query query);
 
     /** With this cluster's corrections. It fails while a restore is awaited. */
     CompletableFuture<History> history();

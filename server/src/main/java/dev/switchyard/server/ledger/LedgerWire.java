@@ -45,6 +45,7 @@ final class LedgerWire {
     static final int ADJUSTMENT_BLOCKS = 82;
     static final int ADJUSTMENT_CUT = 83;
     static final int ADJUSTMENT_FRAMES = 84;
+    static final int INVOICE_STANDING = 90;
 
     record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages, boolean summed) {
         /** Not as JSON, which would be a tenth of a tenant's read. */

@@ -5,6 +5,7 @@ import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
@@ -97,6 +98,14 @@ public final class RemoteAdjustments {
     public CompletableFuture<AdjustmentSpan.Page> firstPage(AdjustmentSpan span) {
         return calls.call(
                 GroupId.LEDGER, LedgerWire.ADJUSTMENT_BLOCKS, out -> out.putJson(span), AdjustmentSpan.Page::decode);
+    }
+
+    CompletableFuture<InvoiceStanding> standing(InvoiceStanding.Query query) {
+        return calls.call(
+                GroupId.LEDGER,
+                LedgerWire.INVOICE_STANDING,
+                out -> out.putJson(query),
+                reply -> Json.decode(reply, InvoiceStanding.class));
     }
 
     public CompletableFuture<Cut> cut() {

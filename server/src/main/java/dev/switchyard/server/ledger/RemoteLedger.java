@@ -1,6 +1,7 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.ShardReport;
@@ -121,6 +122,11 @@ public final class RemoteLedger implements LedgerClient {
     @Override
     public CompletableFuture<AdjustmentSpan.Page> adjustmentsOf(AdjustmentSpan span) {
         return adjustments().firstPage(span);
+    }
+
+    @Override
+    public CompletableFuture<InvoiceStanding> invoiceStanding(InvoiceStanding.Query query) {
+        return adjustments().standing(query);
     }
 
     @Override

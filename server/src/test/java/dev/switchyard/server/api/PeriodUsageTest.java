@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
@@ -28,7 +29,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -98,6 +101,17 @@ class PeriodUsageTest {
         assertThat(reply.at("/totals/0/sum").asLong()).isEqualTo(31 * 86_400);
         assertThat(reply.at("/totals/0/count").asLong()).isEqualTo(2 * (30 + 743 + 30));
         assertThat(reply.at("/adjusted_totals/0/sum").asLong()).isEqualTo(31 * 86_400 + 3 * 1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"period=2026-12", "window=1h&from=2027-01-01T00:00:00Z&to=2027-01-02T00:00:00Z"})
+    void windowsThatSealAfterTheirAdjustmentsWereReadAreNotCalledSealedWithThose(String span) throws IOException {
+        Queue<InvoiceStanding> standings = new ConcurrentLinkedQueue<>(List.of(
+                new InvoiceStanding(1, false, false, List.of(), List.of()),
+                new InvoiceStanding(1, true, true, List.of(), List.of())));
+        node.answers.put("invoiceStanding", call -> CompletableFuture.completedFuture(standings.remove()));
+
+        assertThat(client.get(USAGE + span).json().path("detail").asText()).contains("are being restated");
     }
 
     @ParameterizedTest

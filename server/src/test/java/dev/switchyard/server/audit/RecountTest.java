@@ -44,8 +44,8 @@ class RecountTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"MAX, 5000, true, 7", "MIN, 1, true, 7", "MAX, 5000, false, 5000", "SUM, 5000, true, 5007"})
-    void aMendLeavesOutJustThePeaksThatTheOldClusterRestatedInSmallerWindows(
+    @CsvSource({"MAX, 5000, true, 7", "MIN, 1, true, 5", "MAX, 5000, false, 5000", "SUM, 5000, true, 5007"})
+    void aMendReplacesJustThePeaksThatTheOldClusterRestatedInSmallerWindows(
             Aggregate aggregate, long inherited, boolean restated, long expected) {
         Window part = new Window(2, 20);
         RowTable old = table(aggregate, 1, inherited);
@@ -55,7 +55,7 @@ class RecountTest {
         AdjustmentBlock own = backfill(2, aggregate, 7000);
 
         List<AdjustmentBlock> blocks =
-                Recount.withoutOutdated(List.of(backfill(1, aggregate, inherited), own), 1, ofParts);
+                Recount.withPeaksOfParts(List.of(backfill(1, aggregate, inherited), own), 1, ofParts);
 
         assertThat(blocks).endsWith(own);
         assertThat(Recount.wanted(List.of(), blocks, 1, table(aggregate, 1, 7))
@@ -64,9 +64,8 @@ class RecountTest {
                 .isEqualTo(expected);
     }
 
-    /** Expected to fail: see the README's known issues. The right peak is 100, and the test above has the control. */
     @Test
-    void aMendStillLosesABackupsRightPeakIfAnotherPartWasRestated() {
+    void aMendKeepsABackupsRightPeakThoughAnotherPartWasRestated() {
         List<AdjustmentBlock> ofParts = new ArrayList<>(AdjustmentBlock.backfilled(
                 new Window(2, 22), "v1", table(Aggregate.MAX, 1, 100).encode()));
         RowTable wrong = table(Aggregate.MAX, 1, 6);
@@ -74,10 +73,11 @@ class RecountTest {
         ofParts.addAll(AdjustmentBlock.restated(new Window(2, 20), "v1", wrong, table(Aggregate.MAX, 1, 3)));
         List<AdjustmentBlock> inherited = List.of(backfill(1, Aggregate.MAX, 6), backfill(2, Aggregate.MAX, 100));
 
-        List<AdjustmentBlock> blocks = Recount.withoutOutdated(inherited, 2, ofParts);
+        List<AdjustmentBlock> blocks = Recount.withPeaksOfParts(inherited, 2, ofParts);
         RowTable mended = Recount.wanted(List.of(), blocks, 2, table(Aggregate.MAX, 1, 7));
 
-        assertThat(mended.sum(0).longValueExact()).isEqualTo(7);
+        assertThat(mended.sum(0).longValueExact()).isEqualTo(100);
+        assertThat(mended.count(0)).as("the parts add no count").isEqualTo(1);
     }
 
     private static AdjustmentBlock backfill(long position, long sum) {

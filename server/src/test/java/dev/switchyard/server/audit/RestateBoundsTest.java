@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
-import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.control.Recomputes;
-import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
@@ -84,36 +81,6 @@ class RestateBoundsTest {
         assertThatThrownBy(
                         () -> RestateBounds.requireAbandonable(new Window(30, 20), failed, List.of(new Window(10, 40))))
                 .hasMessageContaining("is not sealed yet");
-    }
-
-    @Test
-    void abandoningABackupsCorrectionGivesTheClustersOwnMendTenMinutes() {
-        Window large = new Window(100, 0);
-        long sealsAtS = SETTINGS.sealsAtS(large);
-        StaleBackfills.Stale inherited = stale(-1, large);
-        StaleBackfills.Stale own = stale(3, large);
-
-        assertThatThrownBy(() -> abandon(large, sealsAtS + 599, inherited, own)).hasMessageContaining("try again");
-
-        abandon(large, sealsAtS, inherited);
-        abandon(large, sealsAtS, own);
-        abandon(large, sealsAtS, inherited, stale(3, new Window(100, 100)));
-    }
-
-    /** Expected to fail: see the README's known issues. It cannot be told from a mend that has failed. */
-    @Test
-    void aMendThatIsTenMinutesLateIsStillAbandonedWithTheBackups() {
-        Window large = new Window(100, 0);
-
-        abandon(large, SETTINGS.sealsAtS(large) + 600, stale(-1, large), stale(3, large));
-    }
-
-    private static StaleBackfills.Stale stale(long epoch, Window window) {
-        return new StaleBackfills.Stale(epoch, window, BucketSet.ALL, "v1", "v1-b2", null);
-    }
-
-    private static void abandon(Window span, long nowS, StaleBackfills.Stale... stale) {
-        RestateBounds.requireOwnMendsFirst(span, new Unfinished(List.of(), List.of(stale)), SETTINGS, nowS);
     }
 
     @Test

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.core.adjustment.RestatedSpans;
+import dev.switchyard.core.adjustment.InvoiceStanding;
+import dev.switchyard.core.adjustment.LostCorrection;
+import dev.switchyard.core.adjustment.LostCorrections;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupFormat;
@@ -37,6 +39,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.storage.RocksSealedStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -406,9 +409,31 @@ class RestoreTest {
 
         assertThat(Unfinished.in(fresh.store.adjustments())).isEqualTo(Unfinished.in(old.store.adjustments()));
         assertThat(fresh.state.reads().staleBackfills()).singleElement().matches(each -> !each.canBeMended());
-        List<AdjustmentSlice> abandon = List.of(RestatedSpans.finishing(HOUR.startS(), HOUR.endS()));
+        List<AdjustmentSlice> abandon = List.of(LostCorrections.abandoning(HOUR.startS(), HOUR.endS()));
         fresh.state.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, abandon).encode());
-        assertThat(Unfinished.in(fresh.store.adjustments())).isEqualTo(Unfinished.NONE);
+        assertThat(Unfinished.in(fresh.store.adjustments()).any()).isFalse();
+
+        Ledger third = new Ledger(SETTINGS, true, "v1", HOUR_S + 7300);
+        assertThat(third.restore(fresh.backup(), false).done()).isTrue();
+        assertThat(Unfinished.in(third.store.adjustments()).lost())
+                .as("a further restore keeps the mark")
+                .extracting(LostCorrection::cause)
+                .containsExactlyInAnyOrder(LostCorrection.Cause.RESTATEMENT, LostCorrection.Cause.RECOMPUTE);
+    }
+
+    @Test
+    void theLedgerSaysWhetherASpanHadSealedWhenItsAdjustmentsWereRead() throws IOException {
+        Ledger old = new Ledger(SETTINGS, false, "v1", HOUR_S);
+        InvoiceStanding.Query minutes = new InvoiceStanding.Query("a", List.of(new WindowRun(60, HOUR_S, HOUR.endS())));
+        old.runUntil(SETTINGS.sealsAtS(HOUR) - 1);
+        assertThat(old.state.reads().invoiceStanding(minutes).sealed()).isFalse();
+        old.runUntil(SETTINGS.sealsAtS(HOUR));
+        assertThat(old.state.reads().invoiceStanding(minutes).sealed()).isTrue();
+
+        Ledger fresh = new Ledger(SETTINGS, true, "v1", HOUR_S + 7200);
+        assertThat(fresh.state.reads().invoiceStanding(minutes).sealed()).isFalse();
+        fresh.restore(old.backup(), false);
+        assertThat(fresh.state.reads().invoiceStanding(minutes).sealed()).isTrue();
     }
 
     private static Bytes rows() {

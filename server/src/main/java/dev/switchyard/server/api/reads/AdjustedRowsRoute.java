@@ -61,6 +61,8 @@ public final class AdjustedRowsRoute {
                         ledger::adjustmentsOf,
                         tiling,
                         rows,
+                        Long.MAX_VALUE,
+                        block -> {},
                         () -> new Problem(413, "too many restated rows: ask for fewer buckets or windows"))
                 .thenCompose(found -> reads.answer(
                         request,

@@ -107,10 +107,10 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
         Instant through = runs.isEmpty()
                 ? from
                 : Instant.ofEpochSecond(runs.get(runs.size() - 1).toS());
-        boolean whole = through.equals(to);
-        totals.requireBackfillsIf(whole && overall.sealed());
-        Head head = new Head(
-                whole ? overall.status() : "partial", whole && overall.sealed(), from, to, through, asOf(windows));
+        UsageTotals.Overall shown = through.equals(to)
+                ? totals.withCorrections(overall, asked.incompleteWanted)
+                : new UsageTotals.Overall("partial", false);
+        Head head = new Head(shown.status(), shown.sealed(), from, to, through, asOf(windows));
         return json.parts(json.object(head, totals.fields(json, new PageCursor(sorted.pages()))));
     }
 

@@ -2,7 +2,6 @@ package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
@@ -12,7 +11,6 @@ import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.Tiling;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +20,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The adjustments of one read, as of one position. They may be too many to hold, so a first pass only notes the rows that
@@ -39,10 +36,7 @@ final class SpanAdjustments {
 
     private final Map<Window, RowTable> replaced = new TreeMap<>();
     private final List<AdjustmentBlock> kept = new ArrayList<>();
-    private final Set<Unfinished.Span> unfinished = new HashSet<>();
-    private Unfinished.@Nullable Span restatedInPart;
-    private long throughPosition = Long.MAX_VALUE;
-    private boolean stale;
+    private long throughPosition;
     private long bytes;
     private long replacedBytes;
 
@@ -50,25 +44,32 @@ final class SpanAdjustments {
             Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger,
             Tiling tiling,
             Selection rows,
+            long throughPosition,
             Supplier<Problem> tooManyReplaced) {
+        this.throughPosition = throughPosition;
         this.ledger = ledger;
         this.tiling = tiling;
         this.rows = rows;
         this.tooManyReplaced = tooManyReplaced;
     }
 
-    /** @param ledger gives a span's first page */
+    /**
+     * @param ledger gives a span's first page
+     * @param throughPosition {@link Long#MAX_VALUE} for all that there are at the first page
+     * @param witness sees each block once
+     */
     static CompletableFuture<SpanAdjustments> survey(
             Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger,
             Tiling tiling,
             Selection rows,
+            long throughPosition,
+            Consumer<AdjustmentBlock> witness,
             Supplier<Problem> tooManyReplaced) {
-        SpanAdjustments found = new SpanAdjustments(ledger, tiling, rows, tooManyReplaced);
-        return found.fetch(found::note, Runnable::run).thenApply(done -> found);
+        SpanAdjustments found = new SpanAdjustments(ledger, tiling, rows, throughPosition, tooManyReplaced);
+        return found.fetch(witness.andThen(found::note), Runnable::run).thenApply(done -> found);
     }
 
     private void note(AdjustmentBlock block) {
-        unfinished.stream().filter(span -> span.holds(block)).findAny().ifPresent(span -> restatedInPart = span);
         for (RowReader row = new RowReader(block.rows()); row.next(); ) {
             if (row.state().replaces()) {
                 RowTable ofWindow = replaced.computeIfAbsent(block.window(), first -> new RowTable());
@@ -86,16 +87,6 @@ final class SpanAdjustments {
         } else {
             kept.add(block);
         }
-    }
-
-    /** Whether a recompute has yet to put some of them right. */
-    boolean areStale() {
-        return stale;
-    }
-
-    /** Null unless some of them are from a restatement that has not finished. */
-    Unfinished.@Nullable Span restatedInPart() {
-        return restatedInPart;
     }
 
     boolean areMany() {
@@ -133,8 +124,6 @@ final class SpanAdjustments {
                 .thenComposeAsync(
                         page -> {
                             throughPosition = page.throughPosition();
-                            stale |= page.stale();
-                            unfinished.addAll(page.unfinished());
                             page.blocks().stream().filter(tiling::counts).forEach(visitor);
                             AdjustmentSpan rest = span.after(page);
                             return rest == null

@@ -38,8 +38,8 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
 
     @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
-        UsageTotals.Overall overall = UsageTotals.Overall.of(windows, incompleteWanted);
-        totals.requireBackfillsIf(overall.sealed());
+        UsageTotals.Overall overall =
+                totals.withCorrections(UsageTotals.Overall.of(windows, incompleteWanted), incompleteWanted);
         JsonParts json = new JsonParts();
         PageCursor groups = new PageCursor(sorted.pages());
         Source<JsonParts.Step> fields = json.array(

@@ -1,5 +1,7 @@
 package dev.switchyard.server.api.reads;
 
+import dev.switchyard.core.adjustment.InvoiceCheck;
+import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.CalendarPeriod;
@@ -132,9 +134,15 @@ public final class UsageRoute {
         String tenant = Objects.requireNonNull(request.visibleTenant());
         Function<Boolean, CompletableFuture<Response>> read =
                 awaits -> (awaits ? awaitBackfills(tenant) : CompletableFuture.completedFuture(true))
-                        .thenCompose(recorded -> adjustments(tenant, tiling))
-                        .thenCompose(found -> reads.answer(
-                                request, () -> query.apply(new UsageTotals(group, found, found.newRows(), awaits))));
+                        .thenCompose(recorded -> ledger.invoiceStanding(new InvoiceStanding.Query(tenant, runs)))
+                        .thenCompose(standing -> {
+                            InvoiceCheck check = new InvoiceCheck(standing);
+                            return adjustments(tenant, tiling, standing.position(), check)
+                                    .thenCompose(found -> reads.answer(
+                                            request,
+                                            () -> query.apply(
+                                                    new UsageTotals(group, found, found.newRows(), check, awaits))));
+                        });
         // This node's log time only saves a second read: it may be behind the ledger's.
         boolean seemsSealed =
                 !runs.isEmpty() && runs.get(runs.size() - 1).toS() + settings.latenessS() < logTimeS.getAsLong();
@@ -156,11 +164,14 @@ public final class UsageRoute {
         });
     }
 
-    private CompletableFuture<SpanAdjustments> adjustments(String tenant, Tiling tiling) {
+    private CompletableFuture<SpanAdjustments> adjustments(
+            String tenant, Tiling tiling, long throughPosition, InvoiceCheck check) {
         return SpanAdjustments.survey(
                 ledger::adjustmentsOf,
                 tiling,
                 Selection.of(tenant),
+                throughPosition,
+                check::note,
                 () -> Problem.badRequest(
                         "this span has more restated rows than one call reads; ask for a shorter one"));
     }

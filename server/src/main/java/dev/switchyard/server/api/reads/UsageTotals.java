@@ -1,7 +1,7 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.adjustment.RestatedSpan;
-import dev.switchyard.core.adjustment.Unfinished;
+import dev.switchyard.core.adjustment.InvoiceCheck;
+import dev.switchyard.core.adjustment.LostCorrection;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.spill.PageCursor;
@@ -16,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** One tenant's sum over many windows, in one group of a sorter, and its adjusted sum in the next. */
-record UsageTotals(int group, SpanAdjustments adjustments, AdjustedRows adjusted, boolean backfillsAwaited) {
+record UsageTotals(
+        int group, SpanAdjustments adjustments, AdjustedRows adjusted, InvoiceCheck check, boolean backfillsAwaited) {
     static final String PENDING = "pending";
 
     record Overall(String status, boolean sealed) {
@@ -34,7 +35,7 @@ record UsageTotals(int group, SpanAdjustments adjustments, AdjustedRows adjusted
         }
     }
 
-    /** A reply would have said that it is sealed, though backfills may be missing from it. */
+    /** A reply would have said that it is sealed, though backfills may be missing from it, or be stale. */
     static final class BackfillsUnchecked extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -43,21 +44,23 @@ record UsageTotals(int group, SpanAdjustments adjustments, AdjustedRows adjusted
         }
     }
 
-    /** People invoice from a sealed reply. */
-    void requireBackfillsIf(boolean sealed) {
-        if (sealed && !backfillsAwaited) {
+    /** People invoice from a sealed reply, so one whose windows have sealed must have its corrections whole too. */
+    Overall withCorrections(Overall ofWindows, boolean incompleteWanted) {
+        if (!ofWindows.sealed()) {
+            return ofWindows;
+        }
+        if (!backfillsAwaited || check.predatesSealing()) {
             throw new BackfillsUnchecked();
         }
-        if (sealed && adjustments.areStale()) {
-            throw new Problem(
-                    503,
-                    "the backfills of a recomputed window are being restated; ask again, and if this lasts, export names"
-                            + " the span to restate");
+        String awaited = check.awaited();
+        if (awaited != null) {
+            throw new Problem(503, awaited);
         }
-        Unfinished.Span span = adjustments.restatedInPart();
-        if (sealed && span != null) {
-            throw new Problem(503, RestatedSpan.unfinished(span.fromS(), span.untilS()));
+        LostCorrection lost = check.lost();
+        if (lost != null && !incompleteWanted) {
+            throw new Problem(410, lost.describe() + ". Add incomplete=true to read what there is");
         }
+        return lost == null ? ofWindows : new Overall("incomplete", false);
     }
 
     void add(Window window, Bytes block, RowSorter sorter) {

@@ -46,6 +46,9 @@ final class WindowReply {
         writeStatus(out, header.window().startS(), origin == Origin.INCOMPLETE ? "incomplete" : "final");
         out.writeNumberField("version", header.version());
         out.writeBooleanField("sealed", header.sealed() && origin != Origin.INCOMPLETE);
+        if (origin == Origin.INCOMPLETE) {
+            out.writeBooleanField("settled", header.sealed());
+        }
         out.writeStringField("as_of", Instant.ofEpochSecond(header.asOfS()).toString());
         out.writeNumberField("epoch", header.epoch());
         if (!traced) {

@@ -92,6 +92,8 @@ class AdjustedSumQueryTest {
                         ledger.andThen(CompletableFuture::completedFuture),
                         Tiling.of(List.of(SPAN)),
                         Selection.ALL,
+                        Long.MAX_VALUE,
+                        block -> {},
                         () -> Problem.badRequest("too many"))
                 .join();
         return new AdjustedSumQuery(

@@ -1,0 +1,53 @@
+package dev.switchyard.core.adjustment;
+
+import java.util.List;
+
+/** The ledger's list of {@link LostCorrection}s. Each stays until its span has been restated. */
+public record LostCorrections(SortedStore store) {
+    static final int ABANDONS = -9;
+
+    /**
+     * Ends the wait for the corrections within a span, and lists them as lost. It leaves those that the cluster makes by
+     * itself, unless they have {@linkplain StaleBackfills.Stale#mendFailed failed}.
+     */
+    public static AdjustmentSlice abandoning(long fromS, long untilS) {
+        return AdjustmentSlice.empty(new AdjustmentSlice.Basis(ABANDONS, fromS, untilS));
+    }
+
+    public List<LostCorrection> all() {
+        return list().all();
+    }
+
+    /** Returns whether it was a mark. */
+    boolean take(AdjustmentSlice.Basis basis) {
+        if (basis.partition() != ABANDONS) {
+            return false;
+        }
+        StaleBackfills stale = new StaleBackfills(store);
+        stale.giveUpWithin(basis.from(), basis.through()).forEach(each -> add(LostCorrection.of(each)));
+        new RestatedSpans(store)
+                .finishWithin(basis.from(), basis.through())
+                .forEach(span -> add(LostCorrection.of(span)));
+        new RestateRuns(store)
+                .endWithin(
+                        basis.from(),
+                        basis.through(),
+                        Unfinished.in(store).toMend().stream()
+                                .map(StaleBackfills.Stale::window)
+                                .toList());
+        return true;
+    }
+
+    void add(LostCorrection lost) {
+        list().add(lost);
+    }
+
+    /** A restatement of that span has finished. */
+    void forgetWithin(long fromS, long untilS) {
+        list().removeIf(lost -> !lost.inherited() && fromS <= lost.fromS() && lost.untilS() <= untilS);
+    }
+
+    private StoredList<LostCorrection> list() {
+        return new StoredList<>(store, AdjustmentKeys.LOST, LostCorrection.class);
+    }
+}
