@@ -146,6 +146,6 @@ public final class Decoder {
     }
 
     public <T> T getJson(Class<T> type) {
-        return Json.decode(getBytes(), type);
+        return Json.decodeExactly(getBytes(), type);
     }
 }

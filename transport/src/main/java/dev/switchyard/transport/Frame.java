@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One message: a four-byte body length, a tag byte, a four-byte call id and the body. A request's tag is its method.
- * The first request is a hello, whose id is the wire version and whose body is a {@link Hello}.
+ * The first request is a hello, whose id is the wire version and whose body is a {@link Hello}. Its answer is the
+ * server's release.
  *
  * @param body null if it was over the receiver's limit, and was dropped
  */

@@ -1,6 +1,8 @@
 package dev.switchyard.transport;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.transport.RpcException.Kind;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -20,10 +22,12 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls to one address, and the connection that carries them. All state belongs to one network thread. */
@@ -48,6 +52,7 @@ final class Link {
     private final int port;
     private final HostLookup lookup;
     private final Hello hello;
+    private final Supplier<OptionalInt> activeVersion;
     private final @Nullable SslContext tls;
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Map<Integer, Call> calls = new LinkedHashMap<>();
@@ -72,7 +77,13 @@ final class Link {
         }
     }
 
-    Link(EventLoop loop, String address, Hello hello, @Nullable SslContext tls, HostLookup.Resolver resolver) {
+    Link(
+            EventLoop loop,
+            String address,
+            Hello hello,
+            Supplier<OptionalInt> activeVersion,
+            @Nullable SslContext tls,
+            HostLookup.Resolver resolver) {
         int colon = address.lastIndexOf(':');
         if (colon < 1 || !address.substring(colon + 1).matches("\\d{1,5}")) {
             throw new IllegalArgumentException("an address must be host:port");
@@ -80,6 +91,7 @@ final class Link {
         this.loop = loop;
         this.address = address;
         this.hello = hello;
+        this.activeVersion = activeVersion;
         this.tls = tls;
         host = address.substring(0, colon).replace("[", "").replace("]", "");
         // For fault tests, which put a proxy for each pair of nodes on a loopback address of its own.
@@ -225,8 +237,7 @@ final class Link {
             if (body == null) {
                 abandon(frame.id(), "the reply is too large");
             } else if (frame.tag() == Frame.HELLO) {
-                greeted = true;
-                new LinkedHashMap<>(calls).forEach(this::send);
+                greet(Json.decode(body, Release.class));
             } else if (!greeted) {
                 RpcException refusal = nameReleases(Frame.decodeFailure(body));
                 List.copyOf(calls.keySet()).forEach(id -> finish(id, Frame.FAILURE, Frame.encodeFailure(refusal)));
@@ -239,9 +250,21 @@ final class Link {
             }
         }
 
+        /** A node that is too old cannot know it until it is told, and must not be sent what it cannot read. */
+        private void greet(Release server) {
+            int active = activeVersion.get().orElse(0);
+            if (server.newestVersion() < active) {
+                drop("it is of " + server + ", but the cluster is at version " + active + " and this is "
+                        + hello.release());
+            } else {
+                greeted = true;
+                new LinkedHashMap<>(calls).forEach(this::send);
+            }
+        }
+
         private RpcException nameReleases(RpcException refusal) {
             return String.valueOf(refusal.getMessage()).startsWith(REFUSAL_BY_OLD_NODE)
-                    ? new RpcException(refusal.kind(), Hello.mismatch(hello.release(), Hello.BEFORE_CLUSTER_VERSIONS))
+                    ? new RpcException(Kind.DENIED, Hello.mismatch(hello.release(), Hello.BEFORE_CLUSTER_VERSIONS))
                     : refusal;
         }
 

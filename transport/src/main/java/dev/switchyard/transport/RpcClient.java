@@ -8,9 +8,11 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls {@link RpcServer}s, over one connection for each address. */
@@ -19,6 +21,7 @@ public final class RpcClient implements Rpc {
     private final Hello hello;
     private final @Nullable SslContext tls;
     private final Map<String, Link> links = new ConcurrentHashMap<>();
+    private volatile Supplier<OptionalInt> activeVersion = OptionalInt::empty;
     private volatile boolean closed;
 
     public RpcClient(EventLoopGroup loops, String token, @Nullable SslContext tls) {
@@ -31,11 +34,17 @@ public final class RpcClient implements Rpc {
         this.tls = tls;
     }
 
+    /** From now on, opens no connection to a release that is too old for the cluster's version, if that is known. */
+    public void requireVersion(Supplier<OptionalInt> active) {
+        activeVersion = active;
+    }
+
     @Override
     public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
         try {
             Link link = links.computeIfAbsent(
-                    address, key -> new Link(loops.next(), key, hello, tls, InetAddress::getByName));
+                    address,
+                    key -> new Link(loops.next(), key, hello, () -> activeVersion.get(), tls, InetAddress::getByName));
             if (closed) {
                 link.close();
             }

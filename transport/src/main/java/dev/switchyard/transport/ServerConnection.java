@@ -1,6 +1,7 @@
 package dev.switchyard.transport;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Release;
 import dev.switchyard.transport.RpcException.Kind;
 import io.netty.channel.ChannelFuture;
@@ -121,15 +122,14 @@ final class ServerConnection extends FrameReader {
 
     private void greet(ChannelHandlerContext context, int wireVersion, Bytes body) {
         Hello hello = wireVersion == Frame.WIRE_VERSION ? Hello.decode(body) : null;
-        RpcException objection = hello == null
-                ? refuseRelease(Hello.mismatch(Hello.BEFORE_CLUSTER_VERSIONS, Release.THIS))
-                : objection(hello);
+        RpcException objection = hello == null ? refuseOldRelease() : objection(hello);
         if (objection == null) {
             caller = hello;
-            context.writeAndFlush(Frame.encode(context.alloc(), Frame.HELLO, Frame.WIRE_VERSION));
+            context.writeAndFlush(
+                    Frame.encode(context.alloc(), Frame.HELLO, Frame.WIRE_VERSION, Json.encode(Release.THIS)));
             return;
         }
-        if (objection.kind() == Kind.FAILED && isFirstThisMinute()) {
+        if ((hello == null || mismatch(hello) != null) && isFirstThisMinute()) {
             LOG.warn("Refused {}: {}", context.channel().remoteAddress(), objection.getMessage());
         }
         fail(context, wireVersion, objection.kind(), String.valueOf(objection.getMessage()))
@@ -138,9 +138,9 @@ final class ServerConnection extends FrameReader {
 
     /** Asked for every request, since tokens are revoked and the version rises while connections stay open. */
     private @Nullable RpcException objection(Hello hello) {
-        String mismatch = hello.mismatch(Release.THIS, activeVersion.get());
+        String mismatch = mismatch(hello);
         if (mismatch != null) {
-            return refuseRelease(mismatch);
+            return new RpcException(Kind.DENIED, mismatch);
         }
         try {
             return tokens.test(hello.token())
@@ -151,9 +151,13 @@ final class ServerConnection extends FrameReader {
         }
     }
 
-    /** Not as {@link Kind#DENIED}, for which a client blames its token. */
-    private static RpcException refuseRelease(String why) {
-        return new RpcException(Kind.FAILED, why);
+    private @Nullable String mismatch(Hello hello) {
+        return hello.mismatch(Release.THIS, activeVersion.get());
+    }
+
+    /** Not as {@link Kind#DENIED}, for which a client of release 0.2 blames its token and drops the message. */
+    private static RpcException refuseOldRelease() {
+        return new RpcException(Kind.FAILED, Hello.mismatch(Hello.BEFORE_CLUSTER_VERSIONS, Release.THIS));
     }
 
     private static boolean isFirstThisMinute() {

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -65,14 +66,20 @@ class HostLookupTest {
     }
 
     private Link link(String host) {
-        return new Link(network.loops().next(), host + ":" + port, new Hello(Release.THIS, "token"), null, name -> {
-            asked.add(name);
-            if (answers) {
-                return InetAddress.getLoopbackAddress();
-            }
-            over.join();
-            throw new UnknownHostException(name);
-        });
+        return new Link(
+                network.loops().next(),
+                host + ":" + port,
+                new Hello(Release.THIS, "token"),
+                OptionalInt::empty,
+                null,
+                name -> {
+                    asked.add(name);
+                    if (answers) {
+                        return InetAddress.getLoopbackAddress();
+                    }
+                    over.join();
+                    throw new UnknownHostException(name);
+                });
     }
 
     private static CompletableFuture<Bytes> call(Link link) {

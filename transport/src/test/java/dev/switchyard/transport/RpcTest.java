@@ -174,6 +174,12 @@ class RpcTest {
     }
 
     @Test
+    void aNodeThatIsTooOldForTheClusterIsSentNothing() {
+        client.requireVersion(() -> OptionalInt.of(ClusterVersion.NEWEST + 1));
+        assertThat(failureOf(call(ECHO))).isEqualTo(Kind.UNREACHABLE);
+    }
+
+    @Test
     void oversizedRequestFailsAlone() {
         var oversized = call(ECHO, Bytes.of(new byte[LIMIT_BYTES + 1]));
         var next = call(ECHO, Bytes.of(new byte[7]));

@@ -1,5 +1,6 @@
 package dev.switchyard.core.timeline;
 
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param guard what must hold before its windows seal
  * @param order takes effect at once, not at the boundary, and is not repeated by later epochs
  * @param logs null until the logs first split
+ * @param raisedVersion null until the first {@code upgrade finalize}
  */
 public record Epoch(
         long number,
@@ -26,7 +28,8 @@ public record Epoch(
         Map<String, BucketSet> shadows,
         @Nullable GuardTerms guard,
         @Nullable LedgerOrder order,
-        @Nullable LogCount logs) {
+        @Nullable LogCount logs,
+        @Nullable Integer raisedVersion) {
     public Epoch {
         owners = Collections.unmodifiableMap(new TreeMap<>(owners));
         shadows = Collections.unmodifiableMap(new TreeMap<>(shadows));
@@ -36,6 +39,23 @@ public record Epoch(
                 || owners.containsValue(BucketSet.NONE)) {
             throw new IllegalArgumentException("every bucket needs exactly one owner, and every owner a bucket");
         }
+    }
+
+    /** Of a cluster that has never been upgraded. */
+    public Epoch(
+            long number,
+            long effectiveFromS,
+            Map<String, BucketSet> owners,
+            Map<String, BucketSet> shadows,
+            @Nullable GuardTerms guard,
+            @Nullable LedgerOrder order,
+            @Nullable LogCount logs) {
+        this(number, effectiveFromS, owners, shadows, guard, order, logs, null);
+    }
+
+    /** For a rule that decides the numbers of this epoch's windows. */
+    public int clusterVersion() {
+        return raisedVersion == null ? ClusterVersion.FIRST : raisedVersion;
     }
 
     public int logCount(Settings settings) {

@@ -49,6 +49,7 @@ public final class EpochJson {
         GuardTerms guard = null;
         LedgerOrder order = null;
         LogCount logs = null;
+        Integer raisedVersion = null;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
             switch (in.currentName()) {
@@ -58,20 +59,31 @@ public final class EpochJson {
                 case "shadows" -> shadows = readBuckets(in);
                 case "logs" -> logs = readLogs(in);
                 case "guard" -> guard = readGuard(in);
-                case "order" -> order = Json.MAPPER.readValue(in, LedgerOrder.class); // Only after a repair.
-                default -> in.skipChildren();
+                case "order" -> order = Json.EXACT.readValue(in, LedgerOrder.class); // Only after a repair.
+                case "raised_version" -> raisedVersion = in.getIntValue();
+                default -> throw unknown(in);
             }
         }
-        return new Epoch(number, effectiveFromS, owners, shadows, guard, order, logs);
+        return new Epoch(number, effectiveFromS, owners, shadows, guard, order, logs, raisedVersion);
     }
 
     private static LogCount readLogs(JsonParser in) throws IOException {
-        Map<String, Long> fields = new HashMap<>();
+        int logs = 0;
+        long sinceS = 0;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
-            fields.put(in.currentName(), in.getLongValue());
+            switch (in.currentName()) {
+                case "logs" -> logs = in.getIntValue();
+                case "since_s" -> sinceS = in.getLongValue();
+                default -> throw unknown(in);
+            }
         }
-        return new LogCount(fields.getOrDefault("logs", 0L).intValue(), fields.getOrDefault("since_s", 0L));
+        return new LogCount(logs, sinceS);
+    }
+
+    /** A leader copies epochs from log to log, and would strip the field. */
+    private static IOException unknown(JsonParser in) throws IOException {
+        return new IOException("this release does not know the field " + in.currentName());
     }
 
     private static GuardTerms readGuard(JsonParser in) throws IOException {
@@ -94,7 +106,7 @@ public final class EpochJson {
                         expectDiff.add(in.getText());
                     }
                 }
-                default -> in.skipChildren();
+                default -> throw unknown(in);
             }
         }
         return new GuardTerms(number, candidate, base, tolerancePercent, List.copyOf(expectDiff), ofBase);

@@ -1,5 +1,6 @@
 package dev.switchyard.core.timeline;
 
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.Arrays;
@@ -18,6 +19,14 @@ public record Routing(List<Epoch> epochs) {
 
     public Epoch newest() {
         return epochs.get(epochs.size() - 1);
+    }
+
+    /**
+     * The {@link ClusterVersion} that writers go by. Every member can read what it allows, also one whose own copy of the
+     * epochs lags.
+     */
+    public int clusterVersion() {
+        return epochs.isEmpty() ? ClusterVersion.OLDEST : newest().clusterVersion();
     }
 
     /** How many logs there are as of its newest epoch. */

@@ -63,31 +63,45 @@ public record Timeline(List<Run> runs, Routing routing) {
             @Nullable GuardTerms guard,
             @Nullable LedgerOrder order,
             Settings settings) {
-        LogCount logs = routing.epochs().isEmpty() ? null : routing.newest().logs();
-        return withEpoch(owners, shadows, guard, order, logs, settings);
+        if (routing.epochs().isEmpty()) {
+            return with(new Epoch(1, 0, owners, shadows, guard, order, null, null));
+        }
+        Epoch last = routing.newest();
+        return with(new Epoch(
+                last.number() + 1,
+                settings.nextBoundaryS(timeS()),
+                owners,
+                shadows,
+                guard,
+                order,
+                last.logs(),
+                last.raisedVersion()));
     }
 
-    /** Doubles the logs, in an epoch that is otherwise like the last. */
+    /** Doubles the logs. */
     public Timeline withSplit(Settings settings) {
         Epoch last = routing.newest();
-        return withEpoch(
+        return withSameOwners(new LogCount(2 * last.logCount(settings), timeS()), last.raisedVersion(), settings);
+    }
+
+    public Timeline withClusterVersion(int version, Settings settings) {
+        return withSameOwners(routing.newest().logs(), version, settings);
+    }
+
+    private Timeline withSameOwners(@Nullable LogCount logs, @Nullable Integer version, Settings settings) {
+        Epoch last = routing.newest();
+        return with(new Epoch(
+                last.number() + 1,
+                settings.nextBoundaryS(timeS()),
                 last.owners(),
                 last.shadows(),
                 last.guard(),
                 null,
-                new LogCount(2 * last.logCount(settings), timeS()),
-                settings);
+                logs,
+                version));
     }
 
-    private Timeline withEpoch(
-            Map<String, BucketSet> owners,
-            Map<String, BucketSet> shadows,
-            @Nullable GuardTerms guard,
-            @Nullable LedgerOrder order,
-            @Nullable LogCount logs,
-            Settings settings) {
-        long effectiveFromS = routing.epochs().isEmpty() ? 0 : settings.nextBoundaryS(timeS());
-        Epoch epoch = new Epoch(routing.newestNumber() + 1, effectiveFromS, owners, shadows, guard, order, logs);
+    private Timeline with(Epoch epoch) {
         return new Timeline(runs, routing.with(List.of(epoch)));
     }
 

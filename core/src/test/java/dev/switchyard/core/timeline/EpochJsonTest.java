@@ -45,7 +45,8 @@ class EpochJsonTest {
                     shadows,
                     guard,
                     order,
-                    number < 9 ? null : new LogCount(12, 4_000_000_009L)));
+                    number < 9 ? null : new LogCount(12, 4_000_000_009L),
+                    number < 20 ? null : 2));
         }
         assertThat(epochs).allMatch(epoch -> EpochJson.epoch(Json.encode(epoch)).equals(epoch));
         assertThat(List.of(Routing.EMPTY, new Routing(epochs)))
@@ -53,10 +54,11 @@ class EpochJsonTest {
     }
 
     @Test
-    void itSkipsFieldsThatItDoesNotKnowAndRefusesACutText() {
+    void itRefusesAFieldThatItDoesNotKnowAndACutText() {
         String text = new String(Json.encode(Epoch.first("v1")).copy(), UTF_8);
-        assertThat(EpochJson.epoch(bytes("{\"later\":{\"number\":[9]}," + text.substring(1))))
-                .isEqualTo(Epoch.first("v1"));
+        assertThatThrownBy(() -> EpochJson.epoch(bytes("{\"later\":{\"number\":[9]}," + text.substring(1))))
+                .isInstanceOf(MalformedException.class)
+                .hasMessageContaining("later");
         assertThatThrownBy(() -> EpochJson.epoch(bytes(text.substring(0, text.length() - 1))))
                 .isInstanceOf(MalformedException.class);
     }

@@ -9,6 +9,7 @@ import dev.switchyard.server.metrics.NodeMetrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -59,7 +60,9 @@ final class MonitoringRoutes {
                     503,
                     trouble != null
                             ? trouble.message()
-                            : "log time is not advancing on this node: it cannot reach a control leader");
+                            : "log time is not advancing on this node: "
+                                    + Objects.requireNonNullElse(
+                                            node.link().whyRefused(), "it cannot reach a control leader"));
         }
         return Response.json(
                 trouble == null ? Map.of("status", "ready") : Map.of("status", "ready", "warning", trouble.message()));

@@ -34,6 +34,10 @@ public interface ClusterLink {
     /** The latest that real time can be; empty if this node cannot tell. */
     OptionalLong latestRealTimeMs();
 
+    /** Why the cluster does not let this node in, such as its release; null if it does, or has not said. */
+    @Nullable
+    String whyRefused();
+
     /** False if control may have stopped waiting for this node to learn what it decides. */
     boolean isInTouch();
 

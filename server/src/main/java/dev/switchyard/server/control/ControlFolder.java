@@ -91,6 +91,10 @@ final class ControlFolder {
         return root.resolve("view");
     }
 
+    Path version() {
+        return root.resolve("version.json");
+    }
+
     Path witness() {
         return root.resolve("witness.json");
     }

@@ -18,6 +18,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.raft.ReplicatedMachine;
@@ -36,6 +37,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
@@ -70,6 +72,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private final SeenRevision seen;
     private final SeenRevision seenTime;
     private final ViewCopy copy;
+    private final KnownVersion version;
     private final NodeClock clock;
     private final LocalReplicas steward;
     private final MovedNodes moved;
@@ -81,7 +84,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
      * Registers control's methods, and calls nothing until it is started.
      *
      * @param wallMs this node's wall clock, with any offset for skew tests
-     * @throws IOException if the data folder belongs to another cluster or node
+     * @throws IOException if the data folder belongs to another cluster or node, or needs another release
      */
     public ControlPlane(
             NodeConfig config,
@@ -99,6 +102,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         this.ledger = ledger;
         folder = new ControlFolder(config);
         copy = new ViewCopy(config.charter(), folder.view(), disk);
+        version = new KnownVersion(folder.version(), Release.THIS, disk);
+        copy.onChange(() -> version.hear(timeline().routing()));
         seen = new SeenRevision(Loops::nowMs, () -> copy.get().config().revision());
         seenTime = new SeenRevision(Loops::nowMs, () -> timeline().timeS());
         clock = new NodeClock(folder.witness(), wallMs, disk);
@@ -114,6 +119,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         ControlReplica created = new ControlReplica(config.charter(), log, ledger, new ChunkShelf(folder.chunks()));
         replica = created;
         return created;
+    }
+
+    /** The cluster version that every connection's other end must support; empty until the node has first heard it. */
+    public OptionalInt knownVersion() {
+        return version.get();
     }
 
     /** Where to call a node; null if the cluster has no other of that name. */
@@ -201,6 +211,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public OptionalLong latestRealTimeMs() {
         return clock.latestRealTimeMs();
+    }
+
+    @Override
+    public @Nullable String whyRefused() {
+        return poller.objection();
     }
 
     @Override

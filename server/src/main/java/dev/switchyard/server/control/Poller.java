@@ -50,7 +50,7 @@ final class Poller implements AutoCloseable {
     private final ScheduledExecutorService loop = Loops.start("control-poller");
     private final Set<String> polling = new HashSet<>();
     private @Nullable String leader;
-    private @Nullable String objection;
+    private volatile @Nullable String objection;
     private volatile long heardMs = -NodeReports.DOWN_AFTER_MS;
     private volatile Set<String> fullNodes = Set.of();
     private @Nullable ScheduledFuture<?> nextPulse;
@@ -74,6 +74,12 @@ final class Poller implements AutoCloseable {
     /** For how long no tick has come from a leader. */
     long quietMs() {
         return Loops.nowMs() - heardMs;
+    }
+
+    /** Why the node was last turned away; null once a tick has come since. */
+    @Nullable
+    String objection() {
+        return objection;
     }
 
     /** The nodes without memory for more identities, as the leader last said. */
@@ -152,6 +158,7 @@ final class Poller implements AutoCloseable {
         boolean ticked = copy.get().timeline().timeS() > beforeS;
         if (ticked) {
             heardMs = Loops.nowMs();
+            objection = null;
         }
         if (ticked || leader == null) {
             leader = address;

@@ -140,7 +140,7 @@ record View(Config config, Roster roster, Timeline timeline) {
     private static <T> T unzip(Bytes bytes, Class<T> type) {
         try (InputStream in =
                 new GZIPInputStream(new ByteArrayInputStream(bytes.array(), bytes.offset(), bytes.length()))) {
-            return Json.decode(Bytes.of(in.readAllBytes()), type);
+            return Json.decodeExactly(Bytes.of(in.readAllBytes()), type);
         } catch (IOException e) {
             throw new MalformedException("a damaged " + type.getSimpleName(), e);
         }
