@@ -11,7 +11,7 @@ def test():
         c.run("patch", "v1", "--jar", c.jar('if (e.meter().equals("poison")) throw new IllegalStateException("poison"); m.addAsSent();'))
         c.run("deploy", "v2"); c.run("deploy", "v3")
         def guarded():
-            c.run("ramp", "start", "v2", "--over", "20m", "--steps", "50,100", "--first", "acme")
+            c.run("ramp", "start", "v2", "--over", "20m", "--steps", "50,100", "--first", "acme", "--allow-unseen")
             at = until("a window of v2", lambda: (lambda t: "v2" in c.owners(2, t) and t)(int(time.time() - 1)), 90)
             c.run("rollback"); time.sleep(2); return at
         first = guarded(); c.run("ramp", "set", "v3", "100"); second = guarded()

@@ -46,8 +46,8 @@ record GuardedBills(TestCluster cluster) {
 
     /** Starts a plan whose first step moves the tenant, and returns the candidate's first large window once that opens. */
     Window rampUntilItOwnsALargeWindow(String version, String... options) {
-        List<String> command =
-                new ArrayList<>(List.of("ramp", "start", version, "--steps", "50,100", "--first", TENANT));
+        List<String> command = new ArrayList<>(
+                List.of("ramp", "start", version, "--steps", "50,100", "--first", TENANT, "--allow-unseen"));
         command.addAll(List.of(options));
         cluster.done(command.toArray());
         awaitUnderTraffic("the first step", () -> cluster.status().ramp().percent() > 0, "calls");

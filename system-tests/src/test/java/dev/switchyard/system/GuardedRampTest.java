@@ -74,7 +74,7 @@ class GuardedRampTest {
 
     private static void aCrashIsRolledBackAndPatched() {
         CLUSTER.done("deploy", "crashing", "--jar", CLUSTER.jar(Crashing.class));
-        CLUSTER.done("ramp", "start", "crashing", "--steps", "25,100", "--first", RARE_TENANT);
+        CLUSTER.done("ramp", "start", "crashing", "--steps", "25,100", "--first", RARE_TENANT, "--allow-unseen");
         await("the first step is in effect", () -> {
             Status status = CLUSTER.status();
             Status.Step first = status.ramp().steps().get(0);

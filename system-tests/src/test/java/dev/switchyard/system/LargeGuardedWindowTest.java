@@ -55,6 +55,7 @@ class LargeGuardedWindowTest {
                 "buckets",
                 "--last",
                 "idle",
+                "--allow-unseen",
                 "--expect-diff",
                 "bytes");
         bills.awaitUnderTraffic("the step", () -> CLUSTER.status().ramp().percent() > 0, "calls");

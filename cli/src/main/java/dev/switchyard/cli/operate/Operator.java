@@ -128,6 +128,10 @@ final class Operator {
         return status.has("nodes");
     }
 
+    ClusterApi api() {
+        return node;
+    }
+
     JsonNode get(String path) {
         return node.get(path, JsonNode.class);
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +43,18 @@ public final class RampCommand extends CommandGroup {
 
         @Option(names = "--last", paramLabel = "TENANT", description = "Moves only at 100%%. May be repeated.")
         private List<String> last = new ArrayList<>();
+
+        @Option(names = "--allow-unseen", description = "Take tenants that have no usage yet.")
+        private boolean allowUnseen;
+
+        /** Refuses a name that seems to be no tenant's. */
+        Operator checkedWith(Operator operator) {
+            List<String> named = Stream.concat(first.stream(), last.stream()).toList();
+            if (!allowUnseen && !named.isEmpty()) {
+                new KnownTenants(operator.api(), operator.status()).require(named);
+            }
+            return operator;
+        }
     }
 
     /** What {@code start} does and {@code plan} shows. */
@@ -107,7 +120,7 @@ public final class RampCommand extends CommandGroup {
 
         @Override
         public Integer call() {
-            return execute(options.plan());
+            return print(options.selection.checkedWith(connect()).execute(options.plan()));
         }
     }
 
@@ -118,8 +131,10 @@ public final class RampCommand extends CommandGroup {
 
         @Override
         public Integer call() {
-            JsonNode preview =
-                    connect().post("/v1/ramp/preview", options.plan()).reply();
+            JsonNode preview = options.selection
+                    .checkedWith(connect())
+                    .post("/v1/ramp/preview", options.plan())
+                    .reply();
             return out.result(preview, RampText.preview(Operator.convert(preview, RampPreview.class)));
         }
     }
@@ -137,7 +152,9 @@ public final class RampCommand extends CommandGroup {
 
         @Override
         public Integer call() {
-            return execute(new RampSet(version, percent, selection.by, selection.first, selection.last));
+            return print(selection
+                    .checkedWith(connect())
+                    .execute(new RampSet(version, percent, selection.by, selection.first, selection.last)));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.switchyard.cli.operate;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
 import dev.switchyard.core.control.leader.Status;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,15 +15,27 @@ final class RampStatusCommand extends ClusterCommand {
     private static final long REFRESH_MS = 1000;
     private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
-    @Option(names = "--watch", description = "Follow it to its end. Exits with 1 if it is stopped or rolled back.")
+    @Option(
+            names = "--watch",
+            description = "Follow its plan to the end. Exits with 1 unless the ramp is complete then.")
     private boolean watch;
+
+    @Option(names = "--timeout", paramLabel = "TIME", description = "Stop watching after so long, and exit with 3.")
+    private @Nullable Duration timeout;
 
     private String shown = "";
 
     @Override
     public Integer call() throws InterruptedException {
+        if (timeout != null && !watch) {
+            throw Failure.wrongCall("--timeout goes with --watch");
+        }
+        long beganNs = System.nanoTime();
         Status status = connect().status();
         while (watch && underWay(status.ramp())) {
+            if (timeout != null && Duration.ofNanos(System.nanoTime() - beganNs).compareTo(timeout) >= 0) {
+                throw Failure.unknown("the plan has not ended within the timeout, and goes on");
+            }
             show(status, "");
             Thread.sleep(REFRESH_MS);
             try {
@@ -42,8 +55,9 @@ final class RampStatusCommand extends ClusterCommand {
 
     private record Result(Instant logTime, Status.@Nullable Ramp ramp) {}
 
+    /** A step by hand ends any plan, and nothing follows it by itself. */
     private static boolean underWay(Status.@Nullable Ramp ramp) {
-        return ramp != null && !RampText.ended(ramp);
+        return ramp != null && !RampText.ended(ramp) && ramp.phase() != Status.Phase.MANUAL;
     }
 
     private static String describe(Status status) {

@@ -1,0 +1,65 @@
+package dev.switchyard.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.protocol.Window;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The ramp's commands, as a pipeline runs them. */
+@Tag("long")
+class RampCommandsTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.small();
+
+    @BeforeAll
+    static void deploy() {
+        CLUSTER.done("deploy", "v2");
+    }
+
+    @AfterEach
+    void rollBack() {
+        CLUSTER.done("rollback");
+    }
+
+    @Test
+    void aNameThatIsNoTenantsIsRefusedUnlessTheOperatorInsists() {
+        HttpUser user = new HttpUser(CLUSTER.api());
+        Instant now = Instant.now();
+        user.send(List.of("a", "b", "Acme, Inc.").stream()
+                .map(tenant -> HttpUser.event(tenant, "calls", now, Map.of("value", 1)))
+                .toList());
+        user.get(Window.containing(2, now.getEpochSecond()), "?wait=60s");
+        long epoch = CLUSTER.status().epoch();
+
+        assertThat(CLUSTER.run("ramp", "set", "v2", "99", "--last", "a,b")
+                        .exits(2)
+                        .stderr())
+                .contains("'a,b'", "repeat the option");
+        assertThat(CLUSTER.run("ramp", "start", "v2", "--first", "a", "--last", "B")
+                        .exits(2)
+                        .stderr())
+                .contains("usage of 'B'.", "--allow-unseen");
+        assertThat(CLUSTER.status().epoch()).isEqualTo(epoch);
+
+        CLUSTER.done("ramp", "set", "v2", "5", "--last", "a", "--last", "Acme, Inc.");
+        CLUSTER.done("ramp", "set", "v2", "10", "--last", "new", "--allow-unseen");
+    }
+
+    @Test
+    @Timeout(60)
+    void aWatchEndsAtItsTimeoutOrOnceAStepByHandHasEndedThePlan() {
+        CLUSTER.done("ramp", "start", "v2", "--over", "10m");
+        CLUSTER.run("ramp", "status", "--watch", "--timeout", "1s").exits(3);
+
+        CLUSTER.done("ramp", "set", "v2", "0");
+        assertThat(CLUSTER.run("ramp", "status", "--watch").exits(1).stdout()).contains("set by hand");
+    }
+}
