@@ -11,6 +11,6 @@ list counts as missing too. With two or more, the command asks again, and then e
 
 **A wrong first try** exited 3 for any missing node. `BackfillTest` rightly bills with one node down.
 
-**Left.** In a flood that both peers turn away, the verdict stands, or a large late request could never be answered. The peers fetch those events within 30 s.
+**Left.** In a flood that both peers turn away, the verdict stands, or a large late request could never be answered. The peers fetch those events within 30 s. [W18](W18-late-list-drops-in-silence.md) ended that.
 
 **Test.** `LateBillCommandTest`, and in `RefusalsTest` `aLateEventIsNotRefusedWhileNoOtherNodeCanKeepIt` and `aNodeWithANewDiskDoesNotStandInForOneThatIsDown`.

@@ -86,7 +86,7 @@ public final class BackupCommand extends ClusterCommand {
             // A small page would take a step for each event that has been billed.
             LateEvents page =
                     api.withTimeout(LateBillCommand.LIST_TIMEOUT).get("/v1/late-events?limit=10000", LateEvents.class);
-            return !page.events().isEmpty() || LateBillCommand.mayLackSome(page.missingNodes());
+            return !page.events().isEmpty() || page.dropped() > 0 || LateBillCommand.mayLackSome(page.missingNodes());
         } catch (ApiException e) {
             return true; // The history is worth saving without the answer.
         }

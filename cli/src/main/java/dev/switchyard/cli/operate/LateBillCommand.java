@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
         name = "bill",
         description = {
             "Bill the listed late events as adjustments, each exactly once, and take them off the list.",
-            "An event that may have counted stays listed."
+            "It exits 0 only if none is left unbilled. An event that may have counted stays listed."
         })
 final class LateBillCommand extends ClusterCommand {
     /** A node walks over the billed events too when it reads its list. */
@@ -26,6 +26,12 @@ final class LateBillCommand extends ClusterCommand {
 
     @Option(names = "--tenant", paramLabel = "TENANT", description = "Only this tenant's.")
     private @Nullable String tenant;
+
+    @Option(
+            names = "--give-up",
+            paramLabel = "N",
+            description = "Exit 0 if just so many cannot be billed, as an earlier run said.")
+    private long givenUp;
 
     @Override
     public Integer call() {
@@ -45,7 +51,13 @@ final class LateBillCommand extends ClusterCommand {
         }
         out.result(all, text(all));
         RefusalListCommand.noteWhatIsMissing(out, all.dropped(), all.missingNodes());
-        return 0;
+        long unbilled = all.mayHaveCounted() + all.dropped();
+        if (unbilled == 0 || unbilled == givenUp) {
+            return 0;
+        }
+        out.note("Not all is billed. Check the usage of any event that `switchyard late` still lists, and have senders"
+                + " backfill any that were dropped. Then add --give-up " + unbilled + ".");
+        return Failure.UNKNOWN;
     }
 
     /** A late event is refused only once two nodes have it. */
@@ -79,7 +91,7 @@ final class LateBillCommand extends ClusterCommand {
                 earlier.mayHaveCounted() + later.mayHaveCounted(),
                 earlier.unknown() + later.unknown(),
                 later.next(),
-                later.dropped(),
+                Math.max(earlier.dropped(), later.dropped()),
                 Stream.concat(earlier.missingNodes().stream(), later.missingNodes().stream())
                         .distinct()
                         .toList());

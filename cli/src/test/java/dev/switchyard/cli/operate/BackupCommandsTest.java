@@ -63,7 +63,7 @@ class BackupCommandsTest {
     private final StringWriter said = new StringWriter();
     private volatile long logTimeS = nowS;
     private volatile int lateStatus = 200;
-    private volatile Map<String, List<?>> late = Map.of("events", List.of(), "missing_nodes", List.of());
+    private volatile Map<String, ?> late = Map.of("events", List.of(), "missing_nodes", List.of());
     private final ByteArrayOutputStream uploaded = new ByteArrayOutputStream();
     private volatile int sliceStatus = 200;
     private volatile RestoreProgress progress = new RestoreProgress(true, 0, 1, nowS - 9 * DAY_S, nowS, null);
@@ -141,11 +141,17 @@ class BackupCommandsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, 0, 1, 0", "200, 1, 0, 1", "200, 0, 2, 1", "403, 0, 0, 1"})
-    void aPlannedMoveLeavesLateEventsBehindOnlyIfToldTo(int status, int listed, int missing, int exitCode) {
+    @CsvSource({"200, 0, 1, 0, 0", "200, 1, 0, 0, 1", "200, 0, 2, 0, 1", "200, 0, 0, 1, 1", "403, 0, 0, 0, 1"})
+    void aPlannedMoveLeavesLateEventsBehindOnlyIfToldTo(
+            int status, int listed, int missing, int dropped, int exitCode) {
         lateStatus = status;
         late = Map.of(
-                "events", Collections.nCopies(listed, Map.of()), "missing_nodes", Collections.nCopies(missing, "n"));
+                "events",
+                Collections.nCopies(listed, Map.of()),
+                "missing_nodes",
+                Collections.nCopies(missing, "n"),
+                "dropped",
+                dropped);
         Path file = dir.resolve("moved");
         assertThat(run("backup", file)).as(said::toString).isZero();
 

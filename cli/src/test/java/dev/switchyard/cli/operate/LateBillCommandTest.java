@@ -13,41 +13,68 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LateBillCommandTest {
+    private final StringWriter said = new StringWriter();
+
+    @TempDir
+    Path dir;
+
     @ParameterizedTest
     @CsvSource({"1, 0", "100, 3"})
-    void itIsNotDoneWhileBothCopiesOfAnEventMayBeOutOfSight(int silentRounds, int exitCode, @TempDir Path dir)
-            throws IOException {
+    void itIsNotDoneWhileBothCopiesOfAnEventMayBeOutOfSight(int silentRounds, int exitCode) throws IOException {
         AtomicInteger rounds = new AtomicInteger();
+
+        int exited = bill(() -> new LateBill(
+                0,
+                0,
+                0,
+                0,
+                null,
+                0,
+                rounds.incrementAndGet() <= silentRounds ? List.of("node-2", "node-3") : List.of()));
+
+        assertThat(exited).as(said::toString).isEqualTo(exitCode);
+        assertThat(said.toString().contains("node-3")).isEqualTo(exitCode != 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "0, 2", "1, 1"})
+    void itIsNotDoneWhileEventsStayUnbilledUnlessTheOperatorGivesUpJustThose(long mayHaveCounted, long dropped)
+            throws IOException {
+        Supplier<LateBill> reply = () -> new LateBill(5, 0, mayHaveCounted, 0, null, dropped, List.of());
+
+        assertThat(bill(reply)).isEqualTo(3);
+        assertThat(said.toString()).contains("Billed 5 events", "--give-up 2");
+        assertThat(bill(reply, "--give-up", "1")).isEqualTo(3);
+        assertThat(bill(reply, "--give-up", "2")).isZero();
+    }
+
+    private int bill(Supplier<LateBill> replies, String... options) throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
-            List<String> missing = rounds.incrementAndGet() <= silentRounds ? List.of("node-2", "node-3") : List.of();
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody()
-                    .write(Json.encode(new LateBill(0, 0, 0, 0, null, 0, missing))
-                            .copy());
+            exchange.getResponseBody().write(Json.encode(replies.get()).copy());
             exchange.close();
         });
         Files.writeString(
                 dir.resolve("cluster.json"), """
                 {"format": 1, "token": "t", "processes": [{"name": "n", "data": "n", "log": "n.log", "url": "http://127.0.0.1:%d"}]}
                 """.formatted(node.getAddress().getPort()));
-        StringWriter said = new StringWriter();
+        List<String> arguments = new ArrayList<>(List.of("late", "bill", "--dir", dir.toString()));
+        arguments.addAll(List.of(options));
         node.start();
         try {
-            assertThat(Switchyard.run(
-                            new PrintWriter(said), new PrintWriter(said), "late", "bill", "--dir", dir.toString()))
-                    .as(said::toString)
-                    .isEqualTo(exitCode);
+            return Switchyard.run(new PrintWriter(said), new PrintWriter(said), arguments.toArray(String[]::new));
         } finally {
             node.stop(0);
         }
-        assertThat(said.toString().contains("node-3")).isEqualTo(exitCode != 0);
     }
 }

@@ -9,17 +9,30 @@ import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.UsageEvent;
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.client.api.RefusedEvents;
+import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
+import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.ingest.refused.RefusalListing;
+import dev.switchyard.server.ingest.refused.Refusals;
+import dev.switchyard.transport.Network;
+import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcServer;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -123,15 +136,7 @@ class RefusalsTest extends IngestFixture {
 
         cluster.nodes.get(0).kill();
         cluster.nodes.get(1).kill();
-        RefusalListing listing = cluster.nodes.get(2).ingest.refusals().listing();
-        Set<String> ids = new HashSet<>();
-        String after = null;
-        do {
-            LateEvents page = listing.late(null, after, 10_000).join();
-            page.events().forEach(event -> ids.add(event.id()));
-            after = page.next();
-        } while (after != null);
-        assertThat(ids).hasSize(20_000);
+        assertThat(lateIds(cluster.nodes.get(2).ingest.refusals().listing())).hasSize(20_000);
         assertThat(refused(2, null)).hasSize(1);
     }
 
@@ -174,6 +179,60 @@ class RefusalsTest extends IngestFixture {
 
         assertThat(post(0, 100, 110, Instant.EPOCH).join().count(Verdict.UNKNOWN))
                 .isEqualTo(10);
+    }
+
+    @Test
+    void aLateEventIsNotRefusedWhileTheOnlyOtherNodeIsTooBusyToKeepIt() throws Exception {
+        post(0, 0, 100, MockNodes.NOW).join();
+        cluster.nodes.get(1).kill();
+        cluster.nodes.get(2).kill();
+        AtomicInteger turnedAway = new AtomicInteger();
+        try (Network network = new Network(1);
+                RpcServer busy = new RpcServer(network.loops(), "peer"::equals, Ingest.MAX_REQUEST_BYTES, null)) {
+            busy.register(IngestProtocol.COPY_REFUSALS, request -> {
+                turnedAway.incrementAndGet();
+                throw new RpcException(RpcException.Kind.FAILED, "too many refusals are waiting for the disk");
+            });
+            busy.listen("127.0.0.1", cluster.nodes.get(1).self.port() + 2);
+
+            while (turnedAway.get() == 0) {
+                assertThat(post(0, 100, 110, Instant.EPOCH).join().count(Verdict.UNKNOWN))
+                        .isEqualTo(10);
+            }
+        }
+    }
+
+    @Test
+    void inAFloodEveryEventThatIsToldThatItIsTooLateIsListed() {
+        int perRun = 40;
+        byte[] tooLate = new byte[perRun];
+        Arrays.fill(tooLate, Verdict.TOO_LATE.code());
+        Refusals refusals = first.ingest.refusals();
+        PartitionIngress refusing = refusals.around((partition, sent) ->
+                CompletableFuture.completedFuture(new Verdicts(Verdicts.Outcome.JUDGED, 1, tooLate)));
+        List<Bytes> runs = IntStream.range(0, 25)
+                .mapToObj(run -> largeEvents(run * perRun, perRun))
+                .toList();
+
+        List<CompletableFuture<Verdicts>> told =
+                runs.stream().map(run -> refusing.submit(0, run)).toList();
+
+        List<String> refused = IntStream.range(0, runs.size() * perRun)
+                .filter(id -> told.get(id / perRun).join().get(id % perRun) == Verdict.TOO_LATE)
+                .mapToObj(id -> "id-" + id)
+                .toList();
+        assertThat(lateIds(refusals.listing())).isNotEmpty().containsAll(refused);
+        assertThat(refusals.listing().late(null, null, 1).join().dropped()).isZero();
+    }
+
+    private static Bytes largeEvents(int firstId, int count) {
+        Encoder run = new Encoder();
+        Bytes name = Bytes.utf8("n");
+        Bytes rest = Bytes.utf8("{\"data\":{\"text\":\"" + "x".repeat(100_000) + "\"}}");
+        for (int id = firstId; id < firstId + count; id++) {
+            EventFormat.write(run, 0, name, name, name, Bytes.utf8("id-" + id), new Amount(), rest);
+        }
+        return run.bytes();
     }
 
     @Test
@@ -236,6 +295,17 @@ class RefusalsTest extends IngestFixture {
         }
         cluster.nodes.get(2).kill();
         post(0, 0, 10, Instant.EPOCH).join();
+    }
+
+    private static Set<String> lateIds(RefusalListing listing) {
+        Set<String> ids = new HashSet<>();
+        String after = null;
+        do {
+            LateEvents page = listing.late(null, after, 10_000).join();
+            page.events().forEach(event -> ids.add(event.id()));
+            after = page.next();
+        } while (after != null);
+        return ids;
     }
 
     private List<String> missingLateLists() {

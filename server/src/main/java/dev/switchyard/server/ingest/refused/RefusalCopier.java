@@ -4,10 +4,8 @@ import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.server.control.ClusterLink;
-import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
-import dev.switchyard.transport.RpcException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -16,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -26,8 +23,8 @@ final class RefusalCopier {
     private static final int COPIES = 2;
     private static final int MOST_PEERS_TRIED = 5;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    /** So that a peer that is frozen holds little memory here, and delays no copy to another. */
-    private static final long MAX_UNANSWERED_BYTES = 4L << 20;
+    /** So that a peer that is frozen holds a bounded amount of memory here, and delays no copy to another. */
+    private static final long MAX_UNANSWERED_BYTES = RefusalKeeper.MAX_QUEUED_BYTES;
     /** A peer that is told reads this node's whole lists, and in a flood it misses copies all the time. */
     private static final long TELL_EVERY_MS = 30_000;
 
@@ -51,15 +48,13 @@ final class RefusalCopier {
     /**
      * How far a batch has got. Both complete normally, at the latest once no more peers will take it.
      *
-     * @param first once one peer has it; false if no peer answered at all. A flood, which they could not take, does not count
-     *     as that.
+     * @param first whether one peer has it
      * @param both whether two have it
      */
     record Copies(CompletableFuture<Boolean> first, CompletableFuture<Boolean> both) {}
 
     Copies copy(RefusalBatch batch) {
         Queue<Member> untried = nextMembers();
-        AtomicBoolean inTouch = new AtomicBoolean(untried.isEmpty());
         AtomicInteger taken = new AtomicInteger();
         Copies progress = new Copies(new CompletableFuture<>(), new CompletableFuture<>());
         Runnable onTaken = () -> {
@@ -67,9 +62,9 @@ final class RefusalCopier {
             progress.first.complete(true);
         };
         CompletableFuture<?>[] copies = new CompletableFuture<?>[COPIES];
-        Arrays.setAll(copies, copy -> sendToNext(batch, untried, onTaken, inTouch));
+        Arrays.setAll(copies, copy -> sendToNext(batch, untried, onTaken));
         CompletableFuture.allOf(copies).thenRun(() -> {
-            progress.first.complete(inTouch.get());
+            progress.first.complete(false);
             progress.both.complete(taken.get() == COPIES);
         });
         return progress;
@@ -106,29 +101,21 @@ final class RefusalCopier {
         }
     }
 
-    /** One that was only busy fetches the batch later. One whose store has failed may never. */
-    private static boolean isBusy(RpcException failure) {
-        return failure.kind() == RpcException.Kind.FAILED
-                && !String.valueOf(failure.getMessage()).contains(RefusalKeeper.STORE_FAILED);
-    }
-
     private Queue<Member> nextMembers() {
         return Origins.following(self, link.keepers()).stream()
                 .limit(MOST_PEERS_TRIED)
                 .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     }
 
-    private CompletableFuture<Void> sendToNext(
-            RefusalBatch batch, Queue<Member> untried, Runnable taken, AtomicBoolean inTouch) {
+    private CompletableFuture<Void> sendToNext(RefusalBatch batch, Queue<Member> untried, Runnable taken) {
         Member peer = untried.poll();
         if (peer == null) {
             return CompletableFuture.completedFuture(null);
         }
         AtomicLong unanswered = unansweredBytes.computeIfAbsent(peer.name(), name -> new AtomicLong());
         if (unanswered.get() > MAX_UNANSWERED_BYTES) {
-            inTouch.set(true);
             missed.add(peer.name());
-            return sendToNext(batch, untried, taken, inTouch);
+            return sendToNext(batch, untried, taken);
         }
         int bytes = batch.message().length();
         unanswered.addAndGet(bytes);
@@ -136,9 +123,8 @@ final class RefusalCopier {
                 .whenComplete((reply, failure) -> unanswered.addAndGet(-bytes))
                 .thenRun(taken)
                 .exceptionallyCompose(failure -> {
-                    inTouch.compareAndSet(false, isBusy(Failures.of(failure)));
                     missed.add(peer.name());
-                    return sendToNext(batch, untried, taken, inTouch);
+                    return sendToNext(batch, untried, taken);
                 });
     }
 }

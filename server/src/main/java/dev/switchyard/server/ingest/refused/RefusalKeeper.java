@@ -23,10 +23,9 @@ import org.slf4j.LoggerFactory;
 /** Writes and reads one list of refusals on this node, on a thread of its own. What it cannot keep, it counts. */
 final class RefusalKeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RefusalKeeper.class);
-    private static final long MAX_QUEUED_BYTES =
+    static final long MAX_QUEUED_BYTES =
             Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 32);
     private static final int MAX_READS = 16;
-    static final String STORE_FAILED = "the store of refused events failed: ";
 
     private final Path folder;
     private final String self;
@@ -70,7 +69,7 @@ final class RefusalKeeper implements AutoCloseable {
     /**
      * Completes once the refusals are on disk, and fails if they cannot be written.
      *
-     * @param own how many of the refusals this node made itself
+     * @param own as in {@link RefusalStore#add}
      */
     CompletableFuture<Void> add(RefusalBatch batch, int own) {
         Queued queued = new Queued(batch, own, new CompletableFuture<>());
@@ -182,7 +181,7 @@ final class RefusalKeeper implements AutoCloseable {
                 LOG.warn("The damaged store {} cannot be set aside", folder, e);
             }
         }
-        return new RpcException(RpcException.Kind.FAILED, STORE_FAILED + cause.getMessage());
+        return new RpcException(RpcException.Kind.FAILED, "the store of refused events failed: " + cause.getMessage());
     }
 
     private void closeStore() {

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One list of refused events on one node, by identity. Past its size, RocksDB deletes its oldest files. Each write carries
- * a marker with the count of the node's own refusals before it, so the first marker left says how many went that way. One
+ * a marker with the count of the refusals before it, so the first marker left says how many went that way. One
  * thread uses it.
  */
 final class RefusalStore implements AutoCloseable {
@@ -116,7 +116,8 @@ final class RefusalStore implements AutoCloseable {
     /**
      * Returns once they are on disk.
      *
-     * @param own how many of them this node refused itself; copies are counted where they came from
+     * @param own how many invalid or early ones this node refused itself; their copies are counted where they came from.
+     *     Every copy of a late one is counted, so that its loss is still known once the node that refused it is gone.
      */
     void add(List<Refusal> refusals, int own, long newlySkipped) throws RocksDBException {
         Map<ByteBuffer, Refusal> added = new HashMap<>();
@@ -135,13 +136,13 @@ final class RefusalStore implements AutoCloseable {
                 added.put(key, Refusal.settled(before.origin(), refusal.atS(), Bytes.EMPTY));
             }
         }
-        write(added, own, newlySkipped);
+        write(added, own + (int) refusals.stream().filter(Refusal::isLate).count(), newlySkipped);
     }
 
     /** Adds those entries of another node's page that this store lacks, or has an older word on. */
     void merge(List<RefusalPage.Entry> entries) throws RocksDBException {
         Map<ByteBuffer, Refusal> added = new HashMap<>();
-        int own = 0;
+        int counted = 0;
         try (RocksIterator cursor = db.newIterator()) {
             cursor.seek(entries.get(0).key());
             for (RefusalPage.Entry entry : entries) {
@@ -152,12 +153,13 @@ final class RefusalStore implements AutoCloseable {
                 boolean held = cursor.isValid() && Arrays.equals(cursor.key(), entry.key());
                 if (!held || refusal.supersedes(StoredRefusal.decode(cursor.value(), self))) {
                     added.put(ByteBuffer.wrap(entry.key()), refusal);
-                    own += !held && !refusal.isSettled() && refusal.origin().equals(self) ? 1 : 0;
+                    boolean isOwn = !refusal.isSettled() && refusal.origin().equals(self);
+                    counted += !held && (isOwn || refusal.isLate()) ? 1 : 0;
                 }
             }
             cursor.status();
         }
-        write(added, own, 0);
+        write(added, counted, 0);
     }
 
     private @Nullable Refusal get(byte[] key) throws RocksDBException {
@@ -165,7 +167,7 @@ final class RefusalStore implements AutoCloseable {
         return value == null ? null : StoredRefusal.decode(value, self);
     }
 
-    private void write(Map<ByteBuffer, Refusal> added, int own, long newlySkipped) throws RocksDBException {
+    private void write(Map<ByteBuffer, Refusal> added, int counted, long newlySkipped) throws RocksDBException {
         if (added.isEmpty() && newlySkipped == 0) {
             return;
         }
@@ -173,11 +175,11 @@ final class RefusalStore implements AutoCloseable {
             for (Map.Entry<ByteBuffer, Refusal> entry : added.entrySet()) {
                 batch.put(entry.getKey().array(), StoredRefusal.encode(entry.getValue()));
             }
-            Encoder totals = StoredRefusal.start().putVarint(written + own).putVarint(skipped + newlySkipped);
+            Encoder totals = StoredRefusal.start().putVarint(written + counted).putVarint(skipped + newlySkipped);
             batch.put(marker(written), totals.bytes().copy());
             db.write(synced, batch);
         }
-        written += own;
+        written += counted;
         skipped += newlySkipped;
     }
 

@@ -195,16 +195,20 @@ public final class Refusals implements AutoCloseable {
     }
 
     private RefusalBatch.Builder begin(RefusalList list) {
-        return new RefusalBatch.Builder(list, keeper(list).room());
+        // Late events are kept all or none, since they share a verdict. A run is far smaller than the queue.
+        long room = keeper(list).room();
+        return new RefusalBatch.Builder(list, list == RefusalList.LATE && room > 0 ? Long.MAX_VALUE : room);
     }
 
+    /** A late event that is not kept gets no verdict, so its sender still has it, and it is not counted as dropped. */
     private CompletableFuture<Boolean> keep(RefusalBatch.Builder gathered) {
         RefusalBatch batch = gathered.build();
-        keeper(batch.list()).skip(gathered.skipped);
-        return gathered.taken == 0 ? CompletableFuture.completedFuture(true) : keep(batch, gathered.taken);
+        boolean late = batch.list() == RefusalList.LATE;
+        keeper(batch.list()).skip(late ? 0 : gathered.skipped);
+        return gathered.taken == 0 ? CompletableFuture.completedFuture(false) : keep(batch, late ? 0 : gathered.taken);
     }
 
-    /** For late events, it completes with false unless two nodes have answered for the batch. This one need not be one. */
+    /** For late events, it completes with false unless two nodes have the batch on disk. This one need not be one. */
     private CompletableFuture<Boolean> keep(RefusalBatch batch, int own) {
         CompletableFuture<Boolean> written =
                 keeper(batch.list()).add(batch, own).handle((done, counted) -> counted == null);

@@ -32,11 +32,12 @@ class RefusalStoreTest {
             RefusalList.LATE, new RefusalKeys().prefix(null), Origins.ALL, new byte[0], EVENTS, 1 << 30);
 
     @Test
-    void aFullStoreDropsItsOldestEventsAndCountsThemAcrossRestarts(@TempDir Path folder) throws Exception {
+    void aFullStoreCountsTheLateEventsThatItDropsAcrossRestartsWhoeverRefusedThem(@TempDir Path folder)
+            throws Exception {
         for (int half = 0; half < 2; half++) {
             try (RefusalStore store = new RefusalStore(folder, SELF, MAX_BYTES)) {
                 for (int from = half * EVENTS / 2; from < (half + 1) * EVENTS / 2; from += 500) {
-                    store.add(refusals(from, from + 500), 500, from == 0 ? 3 : 0);
+                    store.add(refusals(from, from + 500), 0, from == 0 ? 3 : 0);
                 }
             }
         }

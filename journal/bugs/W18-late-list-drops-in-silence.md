@@ -1,0 +1,27 @@
+# Events that got `too_late` left the list, and `late bill` exited 0
+
+**Found by** a reviewer, a model, by reading.
+
+**How it showed.** In a test, 25 runs of 4 MB were refused at once. All got `too_late`, and only those that fitted the queue were listed. A sender drops a refused event, so the others could never be billed.
+
+**Causes.** Five ways to exit 0 with usage unbilled:
+
+| Way | Fix |
+| --- | --- |
+| What did not fit the queue before the disk was only counted. | A run is queued whole or gets `unknown`. |
+| A peer that was too busy counted as a second copy, so one missing node could hide an event. | Only a copy on disk counts. |
+| A full store drops its oldest, and `late bill` only printed a note. | It exits 3. `backup` notes it too, so `restore --nothing-lost` needs `--drop-late`. |
+| Only the node that refused an event counted its drop, so the count left with that node. | Each copy is counted. |
+| Events that may have counted stayed listed. | It exits 3. |
+
+**Why a full store still drops.** To answer `unknown` instead would lose nothing, but only `late bill` makes room, and it cannot bill what may have counted. Until then every sender
+with one late event would retry for ever, the Kafka source would stop, and present events would turn late behind it.
+
+**Why `--give-up N` takes a number.** The counts never fall, so without an option a nightly job would fail for ever. A bare flag would hide the next loss. The number must be exact.
+
+**Cost.** In a flood, late events get `unknown` and are sent again. The bytes that a frozen peer may leave unanswered rose from 4 MiB to the size of the queue, or a large late request would never get all its verdicts.
+`dropped` also counts events that were billed before their file went: a store cannot tell afterwards.
+
+**Left.** The count is gone once all three disks that held an event have been replaced.
+
+**Tests.** In `RefusalsTest`, `inAFloodEveryEventThatIsToldThatItIsTooLateIsListed` and `aLateEventIsNotRefusedWhileTheOnlyOtherNodeIsTooBusyToKeepIt`. `RefusalStoreTest`, `LateBillCommandTest`, `BackupCommandsTest`.
