@@ -9,7 +9,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +42,7 @@ final class CheckedGzip extends InputStream {
                 return new CheckedGzip(first, source);
             }
         }
-        FileChannel copy = FileChannel.open(
-                Files.createTempFile("switchyard-send-", ".gz"),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+        FileChannel copy = TemporaryFile.open(".gz");
         try {
             source.transferTo(Channels.newOutputStream(copy));
             InputStream in = Channels.newInputStream(copy.position(0));

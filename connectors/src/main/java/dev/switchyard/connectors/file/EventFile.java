@@ -1,67 +1,64 @@
 package dev.switchyard.connectors.file;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.switchyard.cli.Failure;
+import dev.switchyard.connectors.file.Lines.Line;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.cloudevents.CloudEvents;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
+import java.io.SequenceInputStream;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The events of a file or a pipe, plain or gzipped, a chunk at a time. */
+/**
+ * The events of a file or a pipe, plain or gzipped, a chunk at a time. An event comes only from a line that is JSON as a
+ * whole, or from a {@link Document} that is. Nothing is salvaged from the rest, since a part of an event would use up its identity.
+ */
 final class EventFile implements Closeable {
-    private static final int CHUNK_BYTES = 256 * 1024;
+    static final int CHUNK_BYTES = 256 * 1024;
+
     private static final byte[] GZIP_MARK = {0x1f, (byte) 0x8b};
-    private static final byte[] UTF_8_MARK = "\uFEFF".getBytes(UTF_8);
-    private static final byte[] UTF_16LE_MARK = {(byte) 0xff, (byte) 0xfe};
-    private static final byte[] UTF_16BE_MARK = {(byte) 0xfe, (byte) 0xff};
 
-    private final EventSplitter splitter = new EventSplitter();
-    private final boolean mayPause;
-    /** A read of a pipe has no time limit of its own, and cannot be interrupted. */
-    private final ExecutorService reader = Executors.newSingleThreadExecutor(task -> {
-        Thread thread = new Thread(task, "pipe-reader");
-        thread.setDaemon(true);
-        return thread;
-    });
-
-    private final byte[] buffer = new byte[CHUNK_BYTES];
-    private final InputStream text;
-    private boolean begun;
-    private boolean ended;
-    private boolean failed;
-    private @Nullable Future<Integer> reading;
-    /** For the object that is now in doubt. It adds up, so that blank lines which keep coming cannot hold an event. */
-    private long waitedNs;
-
-    /** @param file what the source reads, if that can be read twice */
-    EventFile(InputStream source, @Nullable Path file) throws IOException {
-        mayPause = file == null;
-        InputStream raw = new BufferedInputStream(source);
-        text = startsWith(raw, GZIP_MARK) ? new BufferedInputStream(CheckedGzip.open(raw, file)) : raw;
+    private enum Layout {
+        UNKNOWN,
+        LINES,
+        DOCUMENT
     }
 
-    private void passByteOrderMark() throws IOException {
-        if (startsWith(text, UTF_16LE_MARK) || startsWith(text, UTF_16BE_MARK)) {
-            throw Failure.refused("the input is in UTF-16, but JSON must be UTF-8: save it as UTF-8");
-        }
-        if (startsWith(text, UTF_8_MARK)) {
-            text.skipNBytes(UTF_8_MARK.length);
-        }
+    private final InputStream text;
+    private final boolean isPipe;
+    private final Consumer<String> notes;
+    private Lines lines;
+    private Layout layout = Layout.UNKNOWN;
+    /** Only one is tried, or each broken line could have the rest read again. */
+    private @Nullable Document document;
+
+    private @Nullable Piece documentsFlaw;
+    /** The first line of a document with a flaw. The next tells whether it was only a line that was cut short. */
+    private @Nullable Piece unfinished;
+
+    private long nextLine = 1;
+    private boolean ended;
+    private boolean failed;
+
+    /** @param file what the source reads, if that can be read twice */
+    EventFile(InputStream source, @Nullable Path file, Consumer<String> notes) throws IOException {
+        this.notes = notes;
+        isPipe = file == null;
+        InputStream raw = new BufferedInputStream(source);
+        raw.mark(GZIP_MARK.length);
+        boolean zipped = Arrays.equals(raw.readNBytes(GZIP_MARK.length), GZIP_MARK);
+        raw.reset();
+        text = zipped ? new BufferedInputStream(CheckedGzip.open(raw, file)) : raw;
+        lines = new Lines(text, 1);
     }
 
     boolean hasMore() {
@@ -74,62 +71,132 @@ final class EventFile implements Closeable {
 
     @Override
     public void close() throws IOException {
-        reader.shutdown();
-        text.close();
+        try (text) {
+            if (document != null) {
+                document.close();
+            }
+        }
     }
 
     /** Waits for some input, but not for a whole chunk. A failure to read is the last piece. */
-    List<EventSplitter.Piece> next() {
+    List<Piece> next() {
+        List<Piece> pieces = new ArrayList<>();
         try {
-            if (!begun) {
-                begun = true;
-                passByteOrderMark();
+            if (layout == Layout.DOCUMENT) {
+                pieces.addAll(Objects.requireNonNull(document).next());
+                ended = pieces.isEmpty();
+            } else {
+                readLines(pieces);
             }
-            int length = read();
-            ended = length < 0;
-            List<EventSplitter.Piece> pieces = ended ? splitter.finish() : splitter.feed(new Bytes(buffer, 0, length));
-            waitedNs = pieces.isEmpty() ? waitedNs : 0;
-            return pieces;
-        } catch (TimeoutException e) {
-            waitedNs = 0;
-            return splitter.stopWaiting();
         } catch (IOException e) {
-            ended = true;
-            failed = true;
-            String problem =
-                    "the input cannot be read from here on: " + Objects.toString(e.getMessage(), "it ends early");
-            return splitter.cutOff(problem);
+            String cause = Objects.toString(e.getMessage(), "it ends early");
+            fail(pieces, nextLine, "the input cannot be read from here on: " + cause);
+        }
+        return pieces;
+    }
+
+    private void readLines(List<Piece> pieces) throws IOException {
+        lines.read();
+        for (Line line; !ended && (line = lines.next()) != null; ) {
+            if (line.number() == 1 && CloudEvents.isUtf16(line.text())) {
+                throw Failure.refused("the input is in UTF-16, but JSON must be UTF-8: save it as UTF-8");
+            }
+            if (line.first() >= 0 && !take(line, pieces)) {
+                return;
+            }
+            nextLine = line.number() + 1;
+        }
+        if (!ended && lines.hasEnded() && unfinished != null) {
+            pieces.add(unfinished);
+        }
+        ended |= lines.hasEnded();
+    }
+
+    /** False if the line was left to be read again. */
+    private boolean take(Line line, List<Piece> pieces) throws IOException {
+        List<Piece> found = line.isTooLong() ? List.of(Piece.tooLong(line.number())) : split(line);
+        boolean whole = found.isEmpty() || found.get(0).problem() == null;
+        boolean opens = line.first() == '{' || line.first() == '[';
+        if (unfinished != null) {
+            if (!(whole && opens) && continuesDocument(line)) {
+                refuseDocument(pieces);
+                return true;
+            }
+            pieces.add(unfinished);
+            unfinished = null;
+        }
+        if (whole || !opens) {
+            layout = opens ? Layout.LINES : layout;
+            pieces.addAll(found);
+        } else if (document == null && mayBeginDocument(line)) {
+            tryDocument(line);
+            return false;
+        } else if (layout == Layout.UNKNOWN && line.first() == '[') {
+            refuseDocument(pieces);
+        } else if (document != null && document.firstLine == line.number()) {
+            unfinished = found.get(0);
+        } else {
+            pieces.addAll(found);
+        }
+        return true;
+    }
+
+    /** Among events that have a line each, two broken lines in a row are only that, unless they fit together. */
+    private boolean continuesDocument(Line second) {
+        return layout == Layout.UNKNOWN || Objects.requireNonNull(documentsFlaw).line() > second.number();
+    }
+
+    /** A pipe of lines may never end, so a broken line must not make the others wait for that. */
+    private boolean mayBeginDocument(Line line) {
+        return layout == Layout.UNKNOWN || !isPipe || (line.isTooLong() && line.first() == '[');
+    }
+
+    private void tryDocument(Line first) throws IOException {
+        if (isPipe) {
+            notes.accept(
+                    "Line " + first.number() + " is not one event. If it begins an array or an object of many lines,"
+                            + " nothing more is sent until the input ends.");
+        }
+        InputStream rest = lines.fromLastLine();
+        document = new Document(first.number());
+        documentsFlaw = document.check(rest);
+        if (documentsFlaw == null) {
+            layout = Layout.DOCUMENT;
+        } else {
+            lines = new Lines(new SequenceInputStream(document.taken(), rest), first.number());
         }
     }
 
-    /** A read that times out goes on, and the next call takes it up. */
-    private int read() throws IOException, TimeoutException {
-        Duration patience = mayPause ? splitter.patience() : null;
-        if (patience == null && reading == null) {
-            return text.read(buffer);
-        }
-        if (reading == null) {
-            reading = reader.submit(() -> text.read(buffer));
-        }
-        long beganNs = System.nanoTime();
-        try {
-            int length =
-                    patience == null ? reading.get() : reading.get(patience.toNanos() - waitedNs, TimeUnit.NANOSECONDS);
-            waitedNs += patience == null ? 0 : System.nanoTime() - beganNs;
-            reading = null;
-            return length;
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException();
-        }
+    private void refuseDocument(List<Piece> pieces) {
+        Piece flaw = Objects.requireNonNull(documentsFlaw);
+        fail(
+                pieces,
+                flaw.line(),
+                "not valid JSON: " + flaw.problem()
+                        + ". Unless each event has a line of its own, none is sent until all" + " is valid");
     }
 
-    private static boolean startsWith(InputStream in, byte[] mark) throws IOException {
-        in.mark(mark.length);
-        byte[] start = in.readNBytes(mark.length);
-        in.reset();
-        return Arrays.equals(start, mark);
+    private void fail(List<Piece> pieces, long line, String problem) {
+        ended = true;
+        failed = true;
+        pieces.add(new Piece(line, Bytes.EMPTY, problem));
+    }
+
+    /** Its values, or else one problem. */
+    private static List<Piece> split(Line line) throws IOException {
+        Bytes text = line.text();
+        try (JsonValues values = new JsonValues(text)) {
+            List<Piece> found = new ArrayList<>(1);
+            try {
+                for (JsonValues.Span span; (span = values.next()) != null; ) {
+                    int from = text.offset() + (int) span.from();
+                    found.add(new Piece(
+                            line.number(), new Bytes(text.array(), from, (int) (span.to() - span.from())), null));
+                }
+                return found;
+            } catch (JsonProcessingException e) {
+                return List.of(new Piece(line.number(), text, "the line is not valid JSON: " + values.describe(e)));
+            }
+        }
     }
 }

@@ -45,9 +45,8 @@ public final class FileSender {
             CompletableFuture<?> lastSent = CompletableFuture.completedFuture(null);
             CompletableFuture<Tally> reported = CompletableFuture.completedFuture(Tally.NONE);
             while (file.hasMore() && awaitRoom(inFlight)) {
-                List<EventSplitter.Piece> pieces = file.next();
-                long[] lines =
-                        pieces.stream().mapToLong(EventSplitter.Piece::line).toArray();
+                List<Piece> pieces = file.next();
+                long[] lines = pieces.stream().mapToLong(Piece::line).toArray();
                 CompletableFuture<CompletableFuture<Shipment.Receipt>> sent = CompletableFuture.supplyAsync(
                                 () -> decode(pieces), threads)
                         .thenCombineAsync(lastSent, (shipment, before) -> paced(shipment), threads);
@@ -81,9 +80,9 @@ public final class FileSender {
         return true;
     }
 
-    private static Shipment decode(List<EventSplitter.Piece> pieces) {
+    private static Shipment decode(List<Piece> pieces) {
         Shipment shipment = new Shipment();
-        for (EventSplitter.Piece piece : pieces) {
+        for (Piece piece : pieces) {
             String problem = piece.problem();
             if (problem == null) {
                 shipment.add(CloudEvents.decodeOne(piece.text()));

@@ -51,7 +51,7 @@ public final class SendCommand implements Subcommand {
         boolean piped = file.toString().equals("-");
         try (CountingStream in = new CountingStream(piped ? System.in : Files.newInputStream(file));
                 Sender sender = new Sender(cluster, patience, backfill);
-                EventFile events = new EventFile(in, !piped && Files.isRegularFile(file) ? file : null)) {
+                EventFile events = new EventFile(in, !piped && Files.isRegularFile(file) ? file : null, out::note)) {
             SendReport report = new SendReport(out, show, in::count, piped ? 0 : Files.size(file));
             return report.finish(new FileSender(sender, report, patience).send(events));
         }

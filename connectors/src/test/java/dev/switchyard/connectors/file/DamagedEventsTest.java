@@ -3,9 +3,13 @@ package dev.switchyard.connectors.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.connectors.file.EventSplitter.Piece;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +30,7 @@ class DamagedEventsTest {
     @Test
     @Tag("long")
     void theSameHoldsInManyMoreLayouts() {
-        IntStream.range(8, 400).forEach(DamagedEventsTest::check);
+        IntStream.range(8, 400).parallel().forEach(DamagedEventsTest::check);
     }
 
     @Test
@@ -150,15 +154,28 @@ class DamagedEventsTest {
     }
 
     private static List<Piece> split(String input, Random random) {
-        EventSplitter splitter = new EventSplitter();
-        byte[] bytes = input.getBytes(UTF_8);
+        InputStream inParts = new ByteArrayInputStream(input.getBytes(UTF_8)) {
+            @Override
+            public synchronized int read(byte[] into, int offset, int length) {
+                return super.read(into, offset, Math.min(1 + random.nextInt(100), length));
+            }
+
+            @Override
+            public synchronized int available() {
+                return 0;
+            }
+        };
         List<Piece> pieces = new ArrayList<>();
-        for (int at = 0; at < bytes.length; ) {
-            int length = Math.min(1 + random.nextInt(100), bytes.length - at);
-            pieces.addAll(splitter.feed(new Bytes(bytes, at, length)));
-            at += length;
+        try (EventFile file = new EventFile(inParts, Path.of("never-opened"), note -> {})) {
+            while (file.hasMore()) {
+                pieces.addAll(file.next());
+            }
+            if (!file.wasReadToEnd()) {
+                pieces.add(new Piece(1, Bytes.utf8(input), "all is refused"));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        pieces.addAll(splitter.finish());
         return pieces;
     }
 
