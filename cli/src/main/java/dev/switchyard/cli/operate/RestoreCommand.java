@@ -140,29 +140,26 @@ public final class RestoreCommand extends ClusterCommand {
     private RestoreProgress uploadMended(BackupFile backup, List<Window> windows) throws IOException {
         BackupRecord.Start mended = UnrecordedHolds.addTo(backup.start(), windows);
         if (mended.equals(backup.start())) {
-            return upload(file, backup, windows);
+            return upload(file, backup);
         }
         Path copy = Files.createTempFile("switchyard-restore", "");
         try {
             BackupFile.copy(file, mended, copy);
             out.note(
                     "An earlier release took this backup during a recompute, so windows that it may have held count as unsealed.");
-            return upload(copy, backup, windows);
+            return upload(copy, backup);
         } finally {
             Files.deleteIfExists(copy);
         }
     }
 
     /** The last byte ends the restore and starts the windows' retention, which is therefore set before it. */
-    private RestoreProgress upload(Path source, BackupFile backup, List<Window> windows) throws IOException {
+    private RestoreProgress upload(Path source, BackupFile backup) throws IOException {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
         boolean begun = false;
         try (RandomAccessFile in = new RandomAccessFile(source.toFile(), "r")) {
             long lastByte = in.length() - 1;
             RestoreProgress progress = offer(api, backup, 0, new byte[0]);
-            if (clocksJumped && progress.offset() == 0) {
-                requireFoundedAfter(windows, backup.start().settings(), progress);
-            }
             while (!progress.done()) {
                 long offset = progress.offset();
                 if (offset == lastByte) {
@@ -183,24 +180,9 @@ public final class RestoreCommand extends ClusterCommand {
         }
     }
 
-    /**
-     * The file's own time cannot say whether the old cluster ran on after this one's founding, but its windows can. This
-     * cluster would call those complete, and lack their events.
-     */
-    private void requireFoundedAfter(List<Window> windows, Settings settings, RestoreProgress awaited) {
-        long nowS = Math.max(
-                Instant.now().getEpochSecond(), cluster.api().status().logTime().getEpochSecond());
-        for (Window window : windows) {
-            if (awaited.completeFromS() <= window.startS() && window.startS() <= nowS + settings.maxFutureS()) {
-                throw Failure.refused("the old cluster took events for " + window
-                        + ", after this cluster was founded; found a new one, now that the old one has stopped");
-            }
-        }
-    }
-
     private RestoreProgress offer(ClusterApi api, BackupFile backup, long offset, byte[] slice) {
         String path = "/v1/restore?backup=" + backup.sha256() + "&offset=" + offset + "&nothing_lost=" + nothingLost
-                + "&clocks_jumped=" + clocksJumped;
+                + "&clocks_jumped=" + clocksJumped + "&drop_late=" + dropLate;
         return api.postRepeatable(path, slice, RestoreProgress.class);
     }
 

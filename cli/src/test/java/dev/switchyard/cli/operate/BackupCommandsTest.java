@@ -128,19 +128,6 @@ class BackupCommandsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-3600, 1", "-300, 0"})
-    void afterAJumpAClusterThatWasFoundedBeforeTheOldOnesLastEventsIsRefused(long foundedInS, int exitCode)
-            throws IOException {
-        long foundedS = nowS + foundedInS;
-        progress = new RestoreProgress(true, 0, 1, foundedS + SETTINGS.maxFutureS() + 1, foundedS, null);
-
-        assertThat(run("restore", file(0, nowS + DAY_S, Window.containing(60, nowS - 600))))
-                .as(said::toString)
-                .isEqualTo(exitCode);
-        assertThat(said.toString().contains("found a new one")).isEqualTo(exitCode == 1);
-    }
-
-    @ParameterizedTest
     @CsvSource({"200, 0, 1, 0, 0", "200, 1, 0, 0, 1", "200, 0, 2, 0, 1", "200, 0, 0, 1, 1", "403, 0, 0, 0, 1"})
     void aPlannedMoveLeavesLateEventsBehindOnlyIfToldTo(
             int status, int listed, int missing, int dropped, int exitCode) {

@@ -11,26 +11,51 @@ import dev.switchyard.protocol.Encoder;
  * @param nothingLost the operator's word that the old cluster accepted no event that the backup lacks
  * @param clocksJumped whether the old cluster's log time had jumped into the future
  * @param needsProof whether the file must bear that word out; false only in what releases up to 0.3 logged
+ * @param dropLate whether the operator gives up the old cluster's unbilled late events, though nothing else is lost
+ * @param sentS a log time by which the old cluster had stopped; 0 only in what releases up to 0.4 logged
  */
 public record RestoreSlice(
-        String backup, long offset, boolean nothingLost, boolean clocksJumped, boolean needsProof, Bytes bytes) {
+        String backup,
+        long offset,
+        boolean nothingLost,
+        boolean clocksJumped,
+        boolean needsProof,
+        boolean dropLate,
+        long sentS,
+        Bytes bytes) {
     public static final int MAX_BYTES = 1024 * 1024;
 
     private static final int NOTHING_LOST = 1;
     private static final int CLOCKS_JUMPED = 2;
     private static final int NEEDS_PROOF = 4;
+    private static final int DROP_LATE = 8;
+    private static final int DATED = 16;
 
-    public RestoreSlice(String backup, long offset, boolean nothingLost, boolean clocksJumped, Bytes bytes) {
-        this(backup, offset, nothingLost, clocksJumped, true, bytes);
+    public RestoreSlice(
+            String backup,
+            long offset,
+            boolean nothingLost,
+            boolean clocksJumped,
+            boolean dropLate,
+            long sentS,
+            Bytes bytes) {
+        this(backup, offset, nothingLost, clocksJumped, true, dropLate, Math.max(1, sentS), bytes);
+    }
+
+    /** If not, the command made some checks that the ledger makes now. */
+    public boolean isDated() {
+        return sentS != 0;
     }
 
     public Encoder write(Encoder out) {
-        return out.putString(backup)
+        out.putString(backup)
                 .putVarint(offset)
                 .putByte((nothingLost ? NOTHING_LOST : 0)
                         | (clocksJumped ? CLOCKS_JUMPED : 0)
-                        | (needsProof ? NEEDS_PROOF : 0))
-                .putBytes(bytes);
+                        | (needsProof ? NEEDS_PROOF : 0)
+                        | (dropLate ? DROP_LATE : 0)
+                        | (isDated() ? DATED : 0));
+        return (isDated() ? out.putVarint(sentS) : out).putBytes(bytes);
     }
 
     public static RestoreSlice read(Decoder in) {
@@ -43,6 +68,8 @@ public record RestoreSlice(
                 (flags & NOTHING_LOST) != 0,
                 (flags & CLOCKS_JUMPED) != 0,
                 (flags & NEEDS_PROOF) != 0,
+                (flags & DROP_LATE) != 0,
+                (flags & DATED) == 0 ? 0 : in.getVarint(),
                 in.getBytes());
     }
 }

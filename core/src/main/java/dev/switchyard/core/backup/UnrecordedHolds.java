@@ -20,6 +20,11 @@ import java.util.TreeMap;
 public final class UnrecordedHolds {
     private UnrecordedHolds() {}
 
+    public static boolean areMissingFrom(Start start) {
+        return start.history().newest().holds().isEmpty()
+                && !addTo(start, List.of()).equals(start);
+    }
+
     /** @param stored every window in the file */
     public static Start addTo(Start start, List<Window> stored) {
         if (start.logsAhead() != null) {

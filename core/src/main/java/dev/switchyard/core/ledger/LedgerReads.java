@@ -147,11 +147,11 @@ public final class LedgerReads {
         return query.answer(view.newest(), query.runs().stream().allMatch(this::isSealed), Unfinished.in(view.store()));
     }
 
-    /** It looks at only those windows that are overdue or recent, and at the first, which a restore would hide. */
+    /** It looks at only those windows that are overdue or recent. */
     private boolean isSealed(WindowRun run) {
         long throughS = sealedThroughS();
         return run.count() == 0
-                || (isSealed(run.window(0))
+                || (!restoration.isAwaited()
                         && LongStream.range(0, run.count())
                                 .mapToObj(back -> run.window(run.count() - 1 - back))
                                 .takeWhile(window -> settings.sealsAtS(window) > throughS)

@@ -9,6 +9,7 @@ import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.Epoch;
@@ -30,12 +31,15 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a ledger inherits from an earlier cluster. One that was founded to await a restore says nothing about a window
- * that the backup might hold, since it could not take back a sealed reply.
+ * What a ledger inherits from an earlier cluster. One that was founded to await a restore says nothing about any window
+ * until then: the old cluster may still be running, and a sealed reply cannot be taken back.
  */
 final class Restoration {
     /** Leaves room for a million changes a second, and keeps positions within the 53 bits that JSON readers hold. */
     private static final int POSITION_SHIFT = 20;
+
+    private static final int NOTHING_LOST = 1;
+    private static final int DATED = 2;
 
     private final Settings settings;
     private final Progress progress;
@@ -47,6 +51,9 @@ final class Restoration {
     /** No event with a later time is in the backup. */
     private long newestEventS = Long.MAX_VALUE;
 
+    /** The log time at which the restore began; 0 if a release up to 0.4 began it. */
+    private long begunS;
+
     private @Nullable String refusal;
 
     Restoration(Settings settings, Progress progress, boolean wanted) {
@@ -57,10 +64,6 @@ final class Restoration {
 
     boolean isAwaited() {
         return wanted && !parser.hasEnded();
-    }
-
-    boolean hides(Window window) {
-        return isAwaited() && window.startS() < completeFromS();
     }
 
     /** The earlier clusters, oldest first. */
@@ -83,14 +86,14 @@ final class Restoration {
         return Era.thatSealed(window, eras(), settings);
     }
 
-    /** An earlier cluster that ran until this one was founded can have accepted events up to max-future later. */
+    /** An earlier cluster that ran until the restore began can have accepted events up to max-future later. */
     long completeFromS() {
         if (!wanted) {
             return Long.MIN_VALUE;
         }
         return nothingLost && !isAwaited()
                 ? eras().get(eras().size() - 1).completeFromS()
-                : progress.firstTickS() + settings.maxFutureS() + 1;
+                : Math.max(begunS, progress.firstTickS()) + settings.maxFutureS() + 1;
     }
 
     Origin origin(Window window) {
@@ -149,6 +152,11 @@ final class Restoration {
         noteEvents(record);
         if (record instanceof Start start) {
             check(start, slice.clocksJumped());
+            if (slice.isDated() && UnrecordedHolds.areMissingFrom(start)) {
+                throw new MalformedException("release 0.3 took this backup during a recompute, and did not record which"
+                        + " windows that held; `switchyard restore` works that out before it sends the file");
+            }
+            begunS = slice.isDated() ? Math.max(slice.sentS(), progress.timeS()) : 0;
             if (nothingLost && slice.needsProof()) {
                 requireProof(start);
                 newestEventS = start.history().newest().completeFromS();
@@ -162,6 +170,10 @@ final class Restoration {
                 && !progress.group().isLedgerShard()) {
             archive.adjustments.put(adjusted.block());
         } else if (record instanceof End end) {
+            if (nothingLost && end.leavesLate() && slice.isDated() && !slice.dropLate()) {
+                throw new MalformedException("--nothing-lost cannot be true: the old cluster's late list had unbilled"
+                        + " events, or could not be read; send the rest with drop_late=true to give them up");
+            }
             end.keptFromS()
                     .forEach((sizeS, startS) ->
                             archive.dropBefore(new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS)))));
@@ -277,14 +289,21 @@ final class Restoration {
     }
 
     void write(Encoder out) {
-        parser.write(out.putString(backup).putBoolean(nothingLost).putFixed(newestEventS));
+        parser.write(out.putString(backup)
+                .putByte((nothingLost ? NOTHING_LOST : 0) | (begunS == 0 ? 0 : DATED))
+                .putFixed(newestEventS));
+        if (begunS != 0) {
+            out.putVarint(begunS);
+        }
     }
 
     /** @param old whether a release up to 0.3 wrote it */
     void read(Decoder in, boolean old) {
         backup = in.getString();
-        nothingLost = in.getBoolean();
+        int flags = in.getByte();
+        nothingLost = (flags & NOTHING_LOST) != 0;
         newestEventS = old ? Long.MAX_VALUE : in.getFixed();
         parser = BackupParser.read(in);
+        begunS = (flags & DATED) == 0 ? 0 : in.getVarint();
     }
 }

@@ -187,11 +187,11 @@ final class WindowBook {
     }
 
     boolean isFinal(Window window) {
-        return !restoration.hides(window) && (progress.isFinal(window) || restoration.eraOf(window) != null);
+        return !restoration.isAwaited() && (progress.isFinal(window) || restoration.eraOf(window) != null);
     }
 
     boolean isSealed(Window window) {
-        return !restoration.hides(window) && (progress.isSealed(window) || restoration.eraOf(window) != null);
+        return !restoration.isAwaited() && (progress.isSealed(window) || restoration.eraOf(window) != null);
     }
 
     /** Null until the window opens. */
@@ -201,7 +201,7 @@ final class WindowBook {
         if (era != null) {
             return era.routing().at(window.startS());
         }
-        return progress.hasOpened(window) && !restoration.hides(window)
+        return progress.hasOpened(window) && !restoration.isAwaited()
                 ? progress.routing().at(window.startS())
                 : null;
     }
@@ -256,7 +256,7 @@ final class WindowBook {
             boolean same = wanted.sealed() || !isAmendedAfter(archive.header(window, false), throughS);
             return same ? read(window, selection, false) : null;
         }
-        if (restoration.hides(window)
+        if (restoration.isAwaited()
                 || !progress.hasRowsHere(window, throughS)
                 || (held != null && held.isPast(throughS))) {
             return null;

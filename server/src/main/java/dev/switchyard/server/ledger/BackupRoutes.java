@@ -4,6 +4,7 @@ import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.api.reads.RowReads;
@@ -47,7 +48,7 @@ public final class BackupRoutes {
                 Route.get("/v1/backup/adjustments", Access.READ_ALL, request -> page(request, adjustments::frames))
                         .withQuery("after", "through"),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
-                        .withQuery("backup", "offset", "nothing_lost", "clocks_jumped")
+                        .withQuery("backup", "offset", "nothing_lost", "clocks_jumped", "drop_late")
                         .withBody(RestoreSlice.MAX_BYTES, 4L * RestoreSlice.MAX_BYTES));
     }
 
@@ -113,11 +114,18 @@ public final class BackupRoutes {
         if (!backup.matches("[0-9a-f]{64}")) {
             throw Problem.badRequest("'backup' must be the file's SHA-256, in lower-case hex");
         }
+        // Windows count as complete from this log time on, so it must not be an old one.
+        ClockTrouble trouble = link.clockTrouble();
+        if (!link.isInTouch() || (trouble != null && trouble.stopped())) {
+            throw new Problem(503, trouble == null ? "this node has not heard the log time lately" : trouble.message());
+        }
         RestoreSlice slice = new RestoreSlice(
                 backup,
                 request.number("offset", 0, Long.MAX_VALUE, 0),
                 request.flag("nothing_lost"),
                 request.flag("clocks_jumped"),
+                request.flag("drop_late"),
+                link.timeline().timeS(),
                 request.body());
         return ledger.restore(slice).thenApply(progress -> {
             if (progress.refusal() != null) {

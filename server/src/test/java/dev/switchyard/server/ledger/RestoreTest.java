@@ -14,9 +14,11 @@ import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.End;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
+import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerLeader;
@@ -53,6 +55,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backup and restore between ledgers that the test drives entry by entry. */
 class RestoreTest {
@@ -69,6 +73,8 @@ class RestoreTest {
     private final List<RocksSealedStore> stores = new ArrayList<>();
 
     private boolean clocksJumped;
+    private boolean leavesLate;
+    private boolean dropLate;
     private @Nullable Integer logsAhead = 0;
     private @Nullable AdjustmentBlock backfill;
 
@@ -260,6 +266,84 @@ class RestoreTest {
                 .containsExactly(MINUTE, HOUR, early);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStandbyCallsNoWindowFromBeforeItsRestoreComplete(boolean afterAJump) throws IOException {
+        Ledger old = withSealedHour();
+        old.runUntil(HOUR_S + (afterAJump ? 365 * DAY_S : 7000));
+        clocksJumped = afterAJump;
+        Ledger standby = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+        Window meanwhile = new Window(60, HOUR_S + 10_800);
+        standby.runUntil(HOUR_S + DAY_S);
+        assertThat(standby.read(meanwhile).header()).as("pending").isNull();
+
+        assertThat(standby.restore(old.backup(), false).done()).isTrue();
+        standby.restart();
+        standby.runUntil(HOUR_S + 2 * DAY_S);
+
+        assertThat(standby.read(meanwhile).origin()).isEqualTo(Origin.INCOMPLETE);
+        assertThat(standby.read(new Window(60, HOUR_S + DAY_S + 300)).origin()).isEqualTo(Origin.INCOMPLETE);
+        assertThat(standby.read(new Window(60, HOUR_S + DAY_S + 360)).origin()).isEqualTo(Origin.OWN);
+    }
+
+    @Test
+    void aRestoreThatAnEarlierReleaseLoggedStillCountsFromTheFounding() throws IOException {
+        Ledger standby = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+        standby.runUntil(HOUR_S + DAY_S);
+        leavesLate = true;
+
+        standby.apply(new RestoreSlice(
+                "a", 0, false, false, true, false, 0, Bytes.of(withSealedHour().backup())));
+        standby.restart();
+
+        assertThat(standby.read(new Window(60, HOUR_S + 10_800)).origin()).isEqualTo(Origin.OWN);
+    }
+
+    @Test
+    void theLedgerItselfRefusesNothingLostWhileLateEventsAreLeftBehind() throws IOException {
+        leavesLate = true;
+        byte[] backup = withSealedHour().backup();
+        Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+
+        RestoreProgress refused = fresh.restore(backup, true);
+        assertThat(refused.refusal()).contains("late list");
+
+        dropLate = true;
+        assertThat(fresh.offer("a", backup, (int) refused.offset(), backup.length, true)
+                        .done())
+                .isTrue();
+    }
+
+    @Test
+    void theLedgerItselfRefusesAnOldFileThatLacksTheHoldsOfItsRecompute() throws IOException {
+        Ledger old = withSealedHour();
+        History history = old.state.reads().history().orElseThrow();
+        give(old, LedgerOrder.hold("v1", old.timeline.timeS(), "v1-b2", null, null, null));
+        Era era = new Era(
+                old.state.timeS(), old.timeline.routing(), history.newest().committedS(), Long.MIN_VALUE);
+        Start start = new Start(
+                "cluster",
+                SETTINGS,
+                Retention.defaults(SETTINGS),
+                new History(List.of(era), 0, Map.of(), 0, 0),
+                0,
+                null,
+                Unfinished.NONE);
+        Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+
+        assertThat(fresh.restore(withoutWindows(start), false).refusal()).contains("during a recompute");
+        assertThat(fresh.restore(withoutWindows(UnrecordedHolds.addTo(start, List.of())), false)
+                        .done())
+                .isTrue();
+    }
+
+    private static byte[] withoutWindows(Start start) {
+        Encoder out = new Encoder().putRaw(BackupFormat.preamble());
+        BackupFormat.writeFrame(start, out);
+        BackupFormat.writeFrame(new End(0, Map.of()), out);
+        return out.bytes().copy();
+    }
+
     @Test
     void nothingLostIsRefusedUnlessEveryLogHasVouchedForTheBackup() throws IOException {
         Ledger old = withSealedHour();
@@ -270,7 +354,7 @@ class RestoreTest {
         byte[] ofOldRelease = old.backup();
         assertThat(fresh.restore(ofOldRelease, true).refusal()).contains("needs proof");
 
-        fresh.apply(new RestoreSlice("a", 0, true, false, false, Bytes.of(ofOldRelease)));
+        fresh.apply(new RestoreSlice("a", 0, true, false, false, false, 0, Bytes.of(ofOldRelease)));
         assertThat(fresh.state.reads().restoreProgress().done())
                 .as("what an old release logged does as it did")
                 .isTrue();
@@ -524,7 +608,7 @@ class RestoreTest {
                 BackupFormat.writeFrame(new BackupRecord.Adjusted(backfill), out);
             }
             out.putRaw(state.reads().backupFrames(0, history.position()).get());
-            BackupFormat.writeFrame(new End(store.headersAfter(0, 100).size(), history.keptFromS()), out);
+            BackupFormat.writeFrame(new End(store.headersAfter(0, 100).size(), history.keptFromS(), leavesLate), out);
             return out.bytes().copy();
         }
 
@@ -533,8 +617,8 @@ class RestoreTest {
         }
 
         RestoreProgress offer(String name, byte[] backup, int from, int to, boolean nothingLost) {
-            RestoreSlice slice =
-                    new RestoreSlice(name, from, nothingLost, clocksJumped, new Bytes(backup, from, to - from));
+            RestoreSlice slice = new RestoreSlice(
+                    name, from, nothingLost, clocksJumped, dropLate, 0, new Bytes(backup, from, to - from));
             apply(slice);
             return state.reads().restoreProgress();
         }
