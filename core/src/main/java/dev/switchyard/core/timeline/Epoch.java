@@ -1,5 +1,6 @@
 package dev.switchyard.core.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param order takes effect at once, not at the boundary, and is not repeated by later epochs
  * @param logs null until the logs first split
  * @param raisedVersion null until the first {@code upgrade finalize}
+ * @param closed whether the logs take no events, as before a planned move. A log obeys as soon as it has the epoch.
  */
 public record Epoch(
         long number,
@@ -29,7 +31,8 @@ public record Epoch(
         @Nullable GuardTerms guard,
         @Nullable LedgerOrder order,
         @Nullable LogCount logs,
-        @Nullable Integer raisedVersion) {
+        @Nullable Integer raisedVersion,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed) {
     public Epoch {
         owners = Collections.unmodifiableMap(new TreeMap<>(owners));
         shadows = Collections.unmodifiableMap(new TreeMap<>(shadows));
@@ -50,7 +53,7 @@ public record Epoch(
             @Nullable GuardTerms guard,
             @Nullable LedgerOrder order,
             @Nullable LogCount logs) {
-        this(number, effectiveFromS, owners, shadows, guard, order, logs, null);
+        this(number, effectiveFromS, owners, shadows, guard, order, logs, null, false);
     }
 
     /** For a rule that decides the numbers of this epoch's windows. */

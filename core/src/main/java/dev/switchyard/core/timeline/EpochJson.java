@@ -50,6 +50,7 @@ public final class EpochJson {
         LedgerOrder order = null;
         LogCount logs = null;
         Integer raisedVersion = null;
+        boolean closed = false;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
             switch (in.currentName()) {
@@ -61,10 +62,11 @@ public final class EpochJson {
                 case "guard" -> guard = readGuard(in);
                 case "order" -> order = Json.EXACT.readValue(in, LedgerOrder.class); // Only after a repair.
                 case "raised_version" -> raisedVersion = in.getIntValue();
+                case "closed" -> closed = in.getBooleanValue();
                 default -> throw unknown(in);
             }
         }
-        return new Epoch(number, effectiveFromS, owners, shadows, guard, order, logs, raisedVersion);
+        return new Epoch(number, effectiveFromS, owners, shadows, guard, order, logs, raisedVersion, closed);
     }
 
     private static LogCount readLogs(JsonParser in) throws IOException {

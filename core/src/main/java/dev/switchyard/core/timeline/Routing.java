@@ -29,6 +29,17 @@ public record Routing(List<Epoch> epochs) {
         return epochs.isEmpty() ? ClusterVersion.OLDEST : newest().clusterVersion();
     }
 
+    /** As of its newest epoch. */
+    public boolean closed() {
+        return !epochs.isEmpty() && newest().closed();
+    }
+
+    /** Whether that one of its epochs does nothing but close the logs or open them again. */
+    public boolean closesOrOpens(Epoch epoch) {
+        int index = Math.toIntExact(epoch.number() - epochs.get(0).number());
+        return index > 0 && epochs.get(index - 1).closed() != epoch.closed();
+    }
+
     /** How many logs there are as of its newest epoch. */
     public int logs(Settings settings) {
         return epochs.isEmpty() ? settings.logs() : newest().logCount(settings);

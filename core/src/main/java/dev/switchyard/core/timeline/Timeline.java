@@ -64,7 +64,7 @@ public record Timeline(List<Run> runs, Routing routing) {
             @Nullable LedgerOrder order,
             Settings settings) {
         if (routing.epochs().isEmpty()) {
-            return with(new Epoch(1, 0, owners, shadows, guard, order, null, null));
+            return with(new Epoch(1, 0, owners, shadows, guard, order, null));
         }
         Epoch last = routing.newest();
         return with(new Epoch(
@@ -75,20 +75,28 @@ public record Timeline(List<Run> runs, Routing routing) {
                 guard,
                 order,
                 last.logs(),
-                last.raisedVersion()));
+                last.raisedVersion(),
+                last.closed()));
     }
 
     /** Doubles the logs. */
     public Timeline withSplit(Settings settings) {
         Epoch last = routing.newest();
-        return withSameOwners(new LogCount(2 * last.logCount(settings), timeS()), last.raisedVersion(), settings);
+        return withSameOwners(
+                new LogCount(2 * last.logCount(settings), timeS()), last.raisedVersion(), last.closed(), settings);
     }
 
     public Timeline withClusterVersion(int version, Settings settings) {
-        return withSameOwners(routing.newest().logs(), version, settings);
+        return withSameOwners(routing.newest().logs(), version, routing.closed(), settings);
     }
 
-    private Timeline withSameOwners(@Nullable LogCount logs, @Nullable Integer version, Settings settings) {
+    /** Closes the logs to events, or opens them again. */
+    public Timeline withClosed(boolean closed, Settings settings) {
+        return withSameOwners(routing.newest().logs(), routing.newest().raisedVersion(), closed, settings);
+    }
+
+    private Timeline withSameOwners(
+            @Nullable LogCount logs, @Nullable Integer version, boolean closed, Settings settings) {
         Epoch last = routing.newest();
         return with(new Epoch(
                 last.number() + 1,
@@ -98,7 +106,8 @@ public record Timeline(List<Run> runs, Routing routing) {
                 last.guard(),
                 null,
                 logs,
-                version));
+                version,
+                closed));
     }
 
     private Timeline with(Epoch epoch) {

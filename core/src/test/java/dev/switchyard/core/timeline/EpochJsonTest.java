@@ -46,7 +46,8 @@ class EpochJsonTest {
                     guard,
                     order,
                     number < 9 ? null : new LogCount(12, 4_000_000_009L),
-                    number < 20 ? null : 2));
+                    number < 20 ? null : 2,
+                    number % 3 == 0));
         }
         assertThat(epochs).allMatch(epoch -> EpochJson.epoch(Json.encode(epoch)).equals(epoch));
         assertThat(List.of(Routing.EMPTY, new Routing(epochs)))

@@ -429,6 +429,16 @@ class RestoreTest {
     }
 
     @Test
+    void closingTheClusterAddsNoEventsToTheLargeWindowThatWasOpen() throws IOException {
+        Ledger old = new Ledger(SETTINGS, false, "v1", HOUR_S);
+        old.count(MINUTE);
+        old.timeline = old.timeline.withClosed(true, SETTINGS);
+        old.runUntil(SETTINGS.sealsAtS(HOUR));
+
+        assertThat(inheritedThroughS(old, true)).isEqualTo(MINUTE.endS() - 1);
+    }
+
+    @Test
     void aPatchAfterALargeWindowAddsNoEventsToIt() throws IOException {
         Ledger old = withSealedHour();
         give(old, LedgerOrder.fence("v1", old.timeline.timeS(), "v1-b2"));
