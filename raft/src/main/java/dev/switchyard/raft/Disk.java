@@ -7,6 +7,7 @@ import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Json;
 import java.io.File;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
@@ -39,7 +40,18 @@ public final class Disk {
     /** Forces a file's contents, or a folder's names, to the disk. */
     public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
+            sync(channel, true);
+        }
+    }
+
+    /** Its failure is of a kind of its own, so that nobody takes it for one that can be waited out. */
+    public static void sync(FileChannel file, boolean withAllMetadata) throws SyncFailedException {
+        try {
+            file.force(withAllMetadata);
+        } catch (IOException e) {
+            SyncFailedException failure = new SyncFailedException("cannot sync: " + e.getMessage());
+            failure.initCause(e);
+            throw failure;
         }
     }
 

@@ -41,7 +41,7 @@ public interface Replica {
     CompletableFuture<Void> trim(long index, SnapshotWriter writer);
 
     /**
-     * Says that the machine has met damage in one of its files. The replica checks its snapshot and restores again. If
+     * Says that the machine has met damage in one of its files, or a full disk. The replica checks its snapshot and restores again. If
      * the snapshot is damaged too, it first takes a peer's, and keeps its log meanwhile.
      */
     void damaged(String why);

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What a replica's log drives. Calls come one at a time. A call that throws stops the process. */
+/**
+ * What a replica's log drives. Calls come one at a time. A call that throws stops the process, unless it is a {@link #restore}
+ * or an {@link #apply} and the disk {@link DiskRoom#ranOut}: then it is restored again once there is room.
+ */
 public interface ReplicatedMachine {
     /** Work that may block for long, on a thread of its own. */
     @FunctionalInterface

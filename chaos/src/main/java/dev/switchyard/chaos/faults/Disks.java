@@ -63,8 +63,18 @@ record Disks(Machines machines, SplittableRandom random) {
     /** The process's limit on a file's size stands in for a full file system, which only root could make. */
     void setFull(String node, boolean full) throws IOException, InterruptedException {
         for (long pid : machines.pid(node).stream().toArray()) {
-            run("prlimit", "--pid", String.valueOf(pid), "--fsize=" + (full ? "0" : "unlimited") + ":");
+            limitFileSize(pid, full ? "0" : "unlimited");
+            // A worker that began meanwhile has inherited the limit.
+            for (ProcessHandle worker : ProcessHandle.of(pid).stream()
+                    .flatMap(ProcessHandle::children)
+                    .toList()) {
+                limitFileSize(worker.pid(), "unlimited");
+            }
         }
+    }
+
+    private static void limitFileSize(long pid, String bytes) throws IOException, InterruptedException {
+        run("prlimit", "--pid", String.valueOf(pid), "--fsize=" + bytes + ":");
     }
 
     /** A JVM raises its soft limit to the hard one as it starts, and this process has the same. */

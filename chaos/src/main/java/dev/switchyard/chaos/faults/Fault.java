@@ -25,8 +25,10 @@ public enum Fault {
     FLIPPED_LOGS,
     /** In any of a node's files: snapshots, identities, jars and the rest. */
     FLIPPED_FILES,
-    /** Every write that would extend a file fails. */
+    /** Every write that would extend a file fails. The node must wait for room, and not exit. */
     FULL_DISK,
+    /** The same on two or three nodes at once, so that no peer makes up for what they lose. */
+    FULL_DISKS,
     /** The node can open no further file or connection. */
     NO_DESCRIPTORS,
     /** One node's clock is 90 s off, also while another is down. */

@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Inflicts one fault after another, each at a ramp step or window boundary, and mostly on a node that leads. */
 public final class Nemesis {
@@ -121,12 +122,12 @@ public final class Nemesis {
             case TORN_LOGS -> () -> restart(node, () -> disks.tearLogs(node));
             case FLIPPED_LOGS -> () -> restart(node, () -> disks.flipLogs(node));
             case FLIPPED_FILES -> () -> restart(node, () -> disks.flipFiles(node));
-            case FULL_DISK ->
-                () -> {
-                    disks.setFull(node, true);
-                    hold();
-                    disks.setFull(node, false);
-                };
+            case FULL_DISK -> () -> fill(List.of(node));
+            case FULL_DISKS ->
+                () -> fill(Stream.concat(Stream.of(node, other), others.stream())
+                        .distinct()
+                        .limit(random.nextInt(2, 4))
+                        .toList());
             case NO_DESCRIPTORS ->
                 () -> {
                     disks.setOutOfDescriptors(node, true);
@@ -145,6 +146,20 @@ public final class Nemesis {
         machines.kill(node);
         whileDown.run();
         machines.start(node, Duration.ZERO);
+    }
+
+    private void fill(List<String> nodes) throws IOException, InterruptedException {
+        long beginUs = history.nowUs();
+        for (String node : nodes) {
+            disks.setFull(node, true);
+        }
+        hold();
+        for (String node : nodes) {
+            disks.setFull(node, false);
+            if (machines.pid(node).isEmpty()) {
+                history.add(new Entry.Surprise(history.since(beginUs), 0, node + " exited when its disk was full"));
+            }
+        }
     }
 
     private void freeze(List<String> nodes, Action meanwhile) throws IOException, InterruptedException {

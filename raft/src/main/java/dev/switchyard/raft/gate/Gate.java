@@ -107,6 +107,10 @@ public final class Gate {
         }
     }
 
+    synchronized void refuseVotesThrough(long term) {
+        floorTerm = Math.max(floorTerm, term);
+    }
+
     /** Lets a round count although some peers are silent, or all have lost entries. */
     public synchronized void declareCurrent() {
         declaredCurrent = true;

@@ -78,6 +78,11 @@ public final class Promises {
         return whole;
     }
 
+    /** For a run after another in one process, whose gate stays open though the disk may have lost its term and vote. */
+    public synchronized void keepTerm(Gate gate) {
+        gate.refuseVotesThrough(term);
+    }
+
     /** For a group that is younger than the record's memory. False if the replica may have promised it anything. */
     public synchronized boolean beginAsNewcomer() {
         if (record.isNew()) {

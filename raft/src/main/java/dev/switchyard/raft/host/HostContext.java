@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What all the replicas of a host share.
@@ -44,6 +45,11 @@ record HostContext(
 
     void fail(String what, Throwable cause) {
         config.fatal().accept(new IllegalStateException(what, cause));
+    }
+
+    /** Runs a task that may block, after a second. */
+    void retrySoon(Runnable task) {
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, workers).execute(task);
     }
 
     <T> CompletableFuture<T> inBackground(Callable<T> task) {

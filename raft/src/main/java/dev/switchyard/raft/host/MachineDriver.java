@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a {@link ReplicatedMachine} one call at a time, and stops the process if a call throws. */
-final class MachineDriver {
+final class MachineDriver implements StoredLog.Resumer {
     /** A beat and a commit. A leader that needs longer is better replaced at once. */
     private static final long MOST_DRAIN_MS = 250;
 
@@ -99,15 +99,15 @@ final class MachineDriver {
         return created().preparation();
     }
 
-    /** Returns the index of the bookmark that the machine chose, or -1. */
-    long resume(List<Replica.Entry> bookmarks) {
+    @Override
+    public long resume(List<Replica.Entry> bookmarks) {
         AtomicLong chosen = new AtomicLong(-1);
         call(target -> chosen.set(idle ? newestOf(bookmarks) : target.resume(bookmarks)));
         return chosen.get();
     }
 
-    /** Returns whether the machine had to start again, and so must {@link #resume} again. */
-    boolean dropBeyond(long lastIndex) throws IOException {
+    @Override
+    public boolean dropBeyond(long lastIndex) throws IOException {
         AtomicBoolean dropped = new AtomicBoolean();
         if (!idle) {
             restore(target -> dropped.set(target.dropBeyond(lastIndex)));
@@ -121,8 +121,13 @@ final class MachineDriver {
 
     void apply(long index, Bytes entry, Bytes hint) {
         call(target -> {
-            if (!idle) {
-                target.apply(index, entry, hint);
+            try {
+                if (!idle) {
+                    target.apply(index, entry, hint);
+                }
+            } catch (UncheckedIOException e) {
+                idle = true;
+                replica.failRun("The state machine of " + replica.group() + " failed", e);
             }
         });
     }

@@ -2,6 +2,7 @@ package dev.switchyard.raft.host;
 
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.DiskRoom;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.raft.message.Peers;
@@ -49,7 +50,7 @@ public final class RatisHost implements ReplicaHost {
      * @param memory a folder that outlives the process but not the boot, for {@code Promises}; null if there is none
      * @param expectedReplicas how many replicas may share this process's heap, which sizes their caches
      * @param freeBytes on the folder's disk
-     * @param fatal told when a machine throws or a log cannot be written; it should stop the process
+     * @param fatal told when a machine throws or a log cannot be written, unless for lack of room; it should stop the process
      */
     public record Config(
             String node,
@@ -336,7 +337,11 @@ public final class RatisHost implements ReplicaHost {
             replica.close(true);
             bury(replica, proof.asTombstone());
         } catch (IOException e) {
-            context.fail("Cannot remove " + replica.group(), e);
+            if (DiskRoom.ranOut(e)) {
+                context.retrySoon(() -> remove(replica, proof));
+            } else {
+                context.fail("Cannot remove " + replica.group(), e);
+            }
         }
     }
 

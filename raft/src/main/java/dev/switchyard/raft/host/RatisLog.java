@@ -1,6 +1,5 @@
 package dev.switchyard.raft.host;
 
-import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.store.EntryCache;
 import dev.switchyard.raft.store.LogFile;
@@ -44,6 +43,7 @@ final class RatisLog extends RaftLogBase {
     private long cuts;
     private volatile long syncedIndex;
     private volatile long commitIndex;
+    private volatile @Nullable Throwable writeFailure;
 
     RatisLog(Engine engine, RaftServer.Division division, RaftProperties properties) {
         super(division.getMemberId(), engine.machine()::snapshotIndex, properties);
@@ -56,10 +56,10 @@ final class RatisLog extends RaftLogBase {
                 RatisSettings.heapBytesForOneLog(replica.host().config().expectedReplicas());
         cache = new EntryCache(heapBytes);
         writer = new LogWriter(
-                "raft-log-" + replica.group(),
-                folder,
-                Math.min(LogFile.MAX_SEGMENT_BYTES, heapBytes / 2),
-                failure -> replica.host().fail("The log of " + replica.group() + " cannot be written", failure));
+                "raft-log-" + replica.group(), folder, Math.min(LogFile.MAX_SEGMENT_BYTES, heapBytes / 2), failure -> {
+                    writeFailure = failure;
+                    replica.failRun("The log of " + replica.group() + " cannot be written", failure);
+                });
         commitIndex = getSnapshotIndex();
         Position last = index.last();
         syncedIndex = last == null ? getSnapshotIndex() : last.index();
@@ -193,6 +193,14 @@ final class RatisLog extends RaftLogBase {
         }
     }
 
+    /** Throws if its files lack some of what it was given. */
+    void requireAllWritten() throws IOException {
+        Throwable failure = writeFailure;
+        if (failure != null) {
+            throw new IOException("the log was not written to its end", failure);
+        }
+    }
+
     LogWriter writer() {
         return writer;
     }
@@ -267,8 +275,7 @@ final class RatisLog extends RaftLogBase {
     @Override
     public void persistMetadata(RaftStorageMetadata termAndVote) throws IOException {
         try {
-            division.getRaftStorage().getMetadataFile().persist(termAndVote);
-            Disk.sync(folder.path());
+            engine.replica().folder().storeVote(termAndVote.getTerm(), Objects.toString(termAndVote.getVotedFor(), ""));
         } catch (IOException e) {
             // Ratis would stay a candidate that never stands again, with a term that its disk lacks.
             engine.replica().reopen(engine, "its vote cannot be stored: " + e, () -> {});
@@ -276,6 +283,7 @@ final class RatisLog extends RaftLogBase {
         }
     }
 
+    /** Ratis asks only as a run begins. */
     @Override
     public RaftStorageMetadata loadMetadata() throws IOException {
         return division.getRaftStorage().getMetadataFile().getMetadata();

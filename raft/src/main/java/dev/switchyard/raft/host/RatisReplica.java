@@ -4,6 +4,7 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Disk.Step;
+import dev.switchyard.raft.DiskRoom;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.gate.Promises;
@@ -84,12 +85,22 @@ final class RatisReplica {
     }
 
     synchronized void open() {
+        restart(this::load);
+    }
+
+    private void load() throws IOException {
+        driver.created();
+        commitMark.load();
+        fence.load();
+        boolean suspect = Disk.exists(folder.uncheckedMark());
+        snapshots.load(name -> !suspect && driver.checksOnRead(name));
+    }
+
+    /** A step that met a full disk has left the files as a kill would, so it goes on as a start does. */
+    private synchronized void openIfThereIsRoom() {
         restart(() -> {
-            driver.created();
-            commitMark.load();
-            fence.load();
-            boolean suspect = Disk.exists(folder.uncheckedMark());
-            snapshots.load(name -> !suspect && driver.checksOnRead(name));
+            DiskRoom.require(folder.path());
+            load();
         });
     }
 
@@ -99,18 +110,40 @@ final class RatisReplica {
             return;
         }
         try {
+            Engine ended = engine;
             stop();
+            if (ended != null) {
+                ended.log().requireAllWritten(); // The step may go by what that run held.
+            }
             whileStopped.run();
             Engine started = new Engine(this, folder, snapshots, driver, restorer.run());
             if (!promises.checkDisk(started::holds, started.last()) && gate.isOpen()) {
                 gate = new Gate(id(), started.members());
             }
+            promises.keepTerm(gate);
             engine = started;
             snapshots.deleteOlder();
             ticker = new ReplicaTicker(started);
             host.loaders().add(started.loading());
+            troubles.end(Troubles.Task.OPEN);
         } catch (IOException | RuntimeException | Error e) {
-            host.fail("Cannot open " + folder.path(), e);
+            if (DiskRoom.ranOut(e)) {
+                troubles.begin(Troubles.Task.OPEN, "its disk is full. It opens by itself once there is room");
+                host.retrySoon(this::openIfThereIsRoom);
+            } else {
+                host.fail("Cannot open " + folder.path(), e);
+            }
+        }
+    }
+
+    /** For a log or a machine that cannot go on. A full disk ends only that run, and anything else the process. */
+    void failRun(String what, Throwable cause) {
+        Engine running = engine;
+        if (!DiskRoom.ranOut(cause)) {
+            host.fail(what, cause);
+        } else if (running != null) {
+            running.machine().stopApplying();
+            reopen(running, what + ": " + cause, () -> DiskRoom.require(folder.path()));
         }
     }
 
@@ -157,7 +190,7 @@ final class RatisReplica {
         if (runs(stopped) && !stopped.isMember()) {
             // Ratis closes a replica that would stand while its configuration lacks it. That one may just be old.
             restart(() -> {});
-        } else if (runs(stopped)) {
+        } else if (runs(stopped) && stopped.condemn()) {
             host.fail("Ratis closed " + group(), new IOException("see the errors logged before this one"));
         }
     }
@@ -263,7 +296,8 @@ final class RatisReplica {
         ReplicaTicker ticking = ticker;
         if (running == null || ticking == null) {
             List<String> nodes = ReplicaId.nodesOf(identity.members());
-            return new ReplicaStatus(group(), false, null, 0, -1, nodes, gate.waitingFor(), false, false);
+            return new ReplicaStatus(
+                    group(), false, null, 0, -1, nodes, gate.waitingFor(), false, false, false, troubles.all());
         }
         return ticking.status();
     }
@@ -334,6 +368,10 @@ final class RatisReplica {
 
     Optional<Report> report() {
         return Optional.ofNullable(engine).map(Engine::report);
+    }
+
+    ReplicaFolder folder() {
+        return folder;
     }
 
     Replica handle() {

@@ -34,8 +34,17 @@ record StoredLog(
         List<Bookmark> passed,
         LogIndex index,
         ReadOffsets offsets) {
+    /** What decides where in the log a run begins. See {@link dev.switchyard.raft.ReplicatedMachine}. */
+    interface Resumer {
+        /** Returns the index of the bookmark that the machine chose, or -1. */
+        long resume(List<Replica.Entry> bookmarks);
+
+        /** Returns whether the machine had to start again, and so must {@link #resume} again. */
+        boolean dropBeyond(long lastIndex) throws IOException;
+    }
+
     /** The machine must have been restored from the snapshot. */
-    static StoredLog open(ReplicaFolder folder, Snapshots snapshots, MachineDriver driver) throws IOException {
+    static StoredLog open(ReplicaFolder folder, Snapshots snapshots, Resumer driver) throws IOException {
         Disk.createFolder(folder.segments());
         snapshots.dropReplacedLog(folder);
         long snapshotIndex = snapshots.last().index();

@@ -16,6 +16,7 @@ final class Troubles {
     private static final int MOST_CAUSE_CHARS = 300;
 
     enum Task {
+        OPEN("is closed"),
         LOAD("cannot load its files"),
         READ("cannot read its log"),
         TRIM("cannot make a snapshot, so its log grows"),

@@ -85,7 +85,7 @@ public record LogFolder(Path path) {
             for (long done = 0; done < Math.min(kept.bytes(), from.size()); ) {
                 done += from.transferTo(done, kept.bytes() - done, to);
             }
-            to.force(true);
+            Disk.sync(to, true);
         }
         aside.link(segment.path());
         Disk.rename(draft, segment.path());
@@ -98,7 +98,7 @@ public record LogFolder(Path path) {
         } else if (kept.next() - 1 != segment.last()) {
             try (FileChannel file = FileChannel.open(segment.path(), WRITE)) {
                 // Also makes durable what a killed process wrote and did not sync.
-                file.truncate(kept.bytes()).force(true);
+                Disk.sync(file.truncate(kept.bytes()), true);
             }
             Disk.rename(segment.path(), path.resolve(closedName(segment.first(), kept.next() - 1)));
         }

@@ -25,6 +25,7 @@ public final class LogWriter implements AutoCloseable {
     private final BlockingQueue<Change> queue = new LinkedBlockingQueue<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Thread thread;
+    private final List<Change> round = new ArrayList<>();
     private boolean closing;
 
     /** @param onFailure told once, after which nothing becomes durable */
@@ -72,6 +73,7 @@ public final class LogWriter implements AutoCloseable {
             onFailure.accept(failure);
         } finally {
             ended.complete(null);
+            queue.addAll(round);
             refuseTheRest();
         }
     }
@@ -83,7 +85,6 @@ public final class LogWriter implements AutoCloseable {
     }
 
     private void writeRound() throws IOException, InterruptedException {
-        List<Change> round = new ArrayList<>();
         round.add(queue.take());
         queue.drainTo(round);
         for (Change change : round) {
@@ -91,6 +92,7 @@ public final class LogWriter implements AutoCloseable {
         }
         segments.sync();
         round.forEach(change -> change.durable.complete(null));
+        round.clear();
         segments.rollIfFull();
     }
 

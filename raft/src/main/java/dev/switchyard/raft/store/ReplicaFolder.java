@@ -110,19 +110,26 @@ public record ReplicaFolder(Path path, GroupId group) {
         return storage().resolve(Wire.uuidOf(group).toString()).resolve("current");
     }
 
+    /** In Ratis's format. Its own way to write the file leaves an empty one in its place if the write fails. */
+    public void storeVote(long term, String votedFor) throws IOException {
+        Disk.replace(termAndVote(), Bytes.of(("term=" + term + "\nvotedFor=" + votedFor + "\n").getBytes(UTF_8)));
+    }
+
+    private Path termAndVote() {
+        return segments().resolve("raft-meta");
+    }
+
     /** Sets the two files that Ratis keeps beside the log, neither of which has a checksum. */
     public void prepare(Bookmarks.@Nullable Bookmark start) throws IOException {
-        Path termAndVote = segments().resolve("raft-meta");
         String stored = "";
         try {
-            stored = new String(Files.readAllBytes(termAndVote), UTF_8);
+            stored = new String(Files.readAllBytes(termAndVote()), UTF_8);
         } catch (IOException e) {
             DamageException.require(e);
         }
         if (!stored.matches("(?s)(?=.*(^|\n)term=\\d{1,18}\n)(?=.*(^|\n)votedFor=)(?!.*\\\\u)[\\s\\p{Graph}]*")) {
             // The gate makes a forgotten term or vote harmless.
-            long term = start == null ? 0 : start.last().term();
-            Disk.replace(termAndVote, Bytes.of(("term=" + term + "\nvotedFor=\n").getBytes(UTF_8)));
+            storeVote(start == null ? 0 : start.last().term(), "");
         }
         Path configuration = segments().resolve("raft-meta.conf");
         if (start == null) {

@@ -65,7 +65,7 @@ final class SegmentWriter implements AutoCloseable {
     void sync() throws IOException {
         if (file != null && unsynced) {
             write(file);
-            file.force(false);
+            Disk.sync(file, false);
             unsynced = false;
         }
     }

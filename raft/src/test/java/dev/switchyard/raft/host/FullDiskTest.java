@@ -4,38 +4,118 @@ import static dev.switchyard.raft.host.Hosts.ABC;
 import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.testing.disk.Fault;
 import java.io.IOException;
+import java.io.SyncFailedException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Another program has taken the last byte between two looks at the free space. */
 class FullDiskTest {
-    /** A known issue: the node should live on. Once it does, this test fails, and goes with its entry in the README. */
+    private Hosts hosts;
+
+    @BeforeEach
+    void found(@TempDir Path root) throws IOException {
+        hosts = new Hosts(root).withFaultyDisks().found();
+        hosts.append(3, 3_000);
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    /** It also fails if any node has stopped. */
+    @AfterEach
+    void close() {
+        hosts.close();
+    }
+
+    private boolean waitsForRoom(String name) {
+        return hosts.status(name).troubles().toString().contains("its disk is full");
+    }
+
     @Test
-    void aWriteThatMeetsAFullDiskStillEndsItsNodeButLosesNothing(@TempDir Path root) throws IOException {
-        try (Hosts hosts = new Hosts(root).found()) {
-            hosts.append(3, 100);
-            hosts.assertAllHeldBy(ABC);
-            String full = hosts.leader();
-            IOException noRoom = new IOException("No space left on device");
+    void aLeaderWhoseDiskFillsWaitsForRoomWhileTheOthersGoOn() {
+        String full = hosts.leader();
+        hosts.disk(full).plan(Fault.FULL, 0);
+        hosts.append(3, 10_000);
+        await("it says why it is closed", () -> waitsForRoom(full));
 
-            var unused = hosts.host(full)
-                    .replica(hosts.group)
-                    .running()
-                    .log()
-                    .writer()
-                    .submit(() -> {
-                        throw noRoom;
-                    });
-            await("the node ends", () -> !hosts.fatal.isEmpty());
-            assertThat(hosts.fatal.get(0)).hasRootCause(noRoom);
+        hosts.disk(full).mend();
+        hosts.assertAllHeldBy(ABC);
+        assertThat(hosts.status(full).troubles()).isEmpty();
+    }
 
-            hosts.stop(full);
-            hosts.fatal.clear();
-            hosts.append(3, 100);
-            hosts.start(full);
-            hosts.assertAllHeldBy(ABC);
-        }
+    @Test
+    void threeDisksThatFillAtOnceLoseNothingAndNeedNoRestart() {
+        ABC.forEach(name -> hosts.disk(name).plan(Fault.FULL, 0));
+        await("the leader waits", () -> {
+            hosts.tryToAppend(10_000);
+            return ABC.stream().anyMatch(this::waitsForRoom);
+        });
+
+        ABC.forEach(name -> hosts.disk(name).mend());
+        hosts.append(3, 100);
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    @Test
+    void aMachineThatMeetsAFullDiskIsRestoredAndMissesNoEntry() {
+        AtomicBoolean full = new AtomicBoolean(true);
+        hosts.hindrances("a").onApply = () -> {
+            if (full.getAndSet(false)) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+            }
+        };
+        hosts.append(3, 100);
+        hosts.assertAllHeldBy(ABC);
+        assertThat(full).isFalse();
+    }
+
+    @Test
+    void aSyncThatFailsStopsItsNodeEvenForLackOfRoom() {
+        String full = hosts.followers().get(0);
+        hosts.disk(full).plan(Fault.FULL_AT_SYNC, 0);
+        hosts.append(1, 100);
+
+        await("the node ends", () -> !hosts.fatal.isEmpty());
+        assertThat(hosts.fatal.get(0)).hasCauseInstanceOf(SyncFailedException.class);
+        hosts.stop(full);
+        hosts.fatal.clear();
+    }
+
+    @Test
+    void aVoteThatCannotBeStoredLeavesTheLastOneOnTheDisk() throws IOException {
+        String leader = hosts.leader();
+        List<String> followers = hosts.followers();
+        Path vote = hosts.replicaFolder(followers.get(0)).segments().resolve("raft-meta");
+        String before = Files.readString(vote);
+        followers.forEach(name -> hosts.disk(name).plan(Fault.FULL, 0));
+        hosts.isolate(leader);
+
+        await("one has tried to stand", () -> followers.stream().anyMatch(this::waitsForRoom));
+        assertThat(vote).hasContent(before);
+
+        followers.forEach(name -> hosts.disk(name).mend());
+        hosts.append(1, 100);
+        hosts.assertAllHeldBy(followers);
+    }
+
+    @Test
+    void aReplicaThatReopensWithoutItsVoteRefusesTheTermsThatItHasAnsweredFor() throws IOException {
+        String follower = hosts.followers().get(0);
+        RatisReplica replica = hosts.host(follower).replica(hosts.group);
+        Engine before = replica.running();
+        long term = before.term();
+        hosts.isolate(follower);
+        Files.writeString(hosts.replicaFolder(follower).segments().resolve("raft-meta"), "");
+
+        replica.restartIfRunning(before, () -> {});
+        assertThat(replica.gate().admitsCandidate(term, before.last())).isFalse();
+        assertThat(replica.gate().admitsLeader(term - 1)).isFalse();
     }
 }

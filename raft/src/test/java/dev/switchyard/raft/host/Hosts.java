@@ -9,6 +9,7 @@ import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.Peers;
 import dev.switchyard.raft.store.ReplicaFolder;
+import dev.switchyard.testing.disk.FaultyDisk;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
@@ -59,6 +60,7 @@ final class Hosts implements AutoCloseable {
     private final Set<String> mute = ConcurrentHashMap.newKeySet();
     final AtomicInteger votesAskedByTheDeaf = new AtomicInteger();
     private final Map<String, ListMachine.Hindrances> hindrances = new ConcurrentHashMap<>();
+    private final Map<String, FaultyDisk> disks = new ConcurrentHashMap<>();
     private final List<String> acknowledged = new ArrayList<>();
 
     private boolean remembers;
@@ -109,7 +111,7 @@ final class Hosts implements AutoCloseable {
         // So many expected replicas give the smallest log files.
         var config = new RatisHost.Config(
                 node,
-                folder(name),
+                disks.containsKey(name) ? disk(name).root() : folder(name),
                 remembers ? Files.createDirectories(memory(name)) : null,
                 1_000_000,
                 () -> freeBytes.getOrDefault(name, Long.MAX_VALUE),
@@ -123,6 +125,15 @@ final class Hosts implements AutoCloseable {
         host.start();
         running.put(name, new Node(host, server, client, "127.0.0.1:" + server.listen("127.0.0.1", 0), machines));
         return host;
+    }
+
+    Hosts withFaultyDisks() {
+        ABC.forEach(name -> disks.put(name, new FaultyDisk(folder(name))));
+        return this;
+    }
+
+    FaultyDisk disk(String name) {
+        return disks.get(name);
     }
 
     ListMachine.Hindrances hindrances(String name) {
@@ -313,6 +324,17 @@ final class Hosts implements AutoCloseable {
                             .join());
             acknowledged.add(text);
         }
+    }
+
+    /** One attempt at the next entry, which gives up after a moment. */
+    void tryToAppend(int padding) {
+        String text = "entry-" + acknowledged.size();
+        findLeader()
+                .map(name -> machine(name).replica.append(ListMachine.entry(text, padding)))
+                .map(appended -> appended.orTimeout(500, TimeUnit.MILLISECONDS))
+                .filter(appended ->
+                        appended.handle((done, failure) -> failure == null).join())
+                .ifPresentOrElse(done -> acknowledged.add(text), () -> sleep(20));
     }
 
     List<String> acknowledged() {

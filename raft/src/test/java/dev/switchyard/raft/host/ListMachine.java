@@ -42,6 +42,7 @@ final class ListMachine implements Salvageable {
         volatile @Nullable Preparation preparation;
         volatile CompletableFuture<Void> applying = CompletableFuture.completedFuture(null);
         volatile Runnable onRestore = () -> {};
+        volatile Runnable onApply = () -> {};
         volatile Set<String> checkedOnRead = Set.of();
         /** Whether a snapshot's bulk, which is all zeros, is checked as if it had a checksum of its own. */
         volatile boolean checksBulk;
@@ -147,6 +148,7 @@ final class ListMachine implements Salvageable {
     @Override
     public void apply(long index, Bytes entry) {
         hindrances.applying.join();
+        hindrances.onApply.run();
         add(index, entry);
     }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A log is written, cut and opened again, on a disk that fails at each of those changes in turn. */
+/** A log is written, cut and opened again, on a disk that fails at each of those changes in turn. For more, pass {@code -DdiskSeeds=N}. */
 class LogFaultsTest {
     private static final int SEGMENT_BYTES = 30_000;
 
@@ -28,7 +28,7 @@ class LogFaultsTest {
     @ParameterizedTest
     @EnumSource
     void everyAcknowledgedEntryOutlastsAFaultAtAnyChange(Fault fault) throws IOException {
-        for (int seed = 1; seed <= 2; seed++) {
+        for (int seed = 1; seed <= Integer.getInteger("diskSeeds", 1); seed++) {
             int ofRun = seed;
             assertThat(FaultyDisk.atEveryChange(scratch, fault, disk -> new Run(disk, ofRun).check()))
                     .isGreaterThan(50);

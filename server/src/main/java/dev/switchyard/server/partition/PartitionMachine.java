@@ -199,10 +199,18 @@ final class PartitionMachine implements ReplicatedMachine {
 
     @Override
     public void apply(long index, Bytes entry, Bytes hint) {
+        AtomicReference<@Nullable UncheckedIOException> refused = new AtomicReference<>();
         loop.awaitOnEitherThread(() -> {
             Open current = Objects.requireNonNull(open);
             long previousIndex = current.state.index();
-            current.state.apply(index, entry, hint);
+            try {
+                current.state.apply(index, entry, hint);
+            } catch (UncheckedIOException e) {
+                // The state is half changed. The replica decides whether it can be restored, as after a full disk.
+                refused.set(e);
+                shut();
+                return;
+            }
             Leadership leading = leadership;
             if (leading != null) {
                 leading.applied(previousIndex, index, entry);
@@ -213,6 +221,10 @@ final class PartitionMachine implements ReplicatedMachine {
             trimIfDue(current);
             warmUpIfDue(current, entry);
         });
+        UncheckedIOException failure = refused.get();
+        if (failure != null) {
+            throw failure;
+        }
     }
 
     private void noteParked(PartitionState state) {
@@ -472,7 +484,7 @@ final class PartitionMachine implements ReplicatedMachine {
         }
     }
 
-    private void shut() throws IOException {
+    private void shut() {
         resign();
         if (open != null) {
             open.identities.close();

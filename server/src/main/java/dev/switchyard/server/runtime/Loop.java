@@ -1,6 +1,7 @@
 package dev.switchyard.server.runtime;
 
 import dev.switchyard.protocol.DamageException;
+import dev.switchyard.raft.DiskRoom;
 import dev.switchyard.transport.Loops;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,7 +38,7 @@ public final class Loop implements Executor, AutoCloseable {
         this(name, null);
     }
 
-    /** @param onDamage takes a task's failure on a damaged file, in its turn, and must put the state out of use */
+    /** @param onDamage takes a task's failure on a damaged file or a full disk, in its turn, and must put the state out of use */
     public Loop(String name, @Nullable Consumer<RuntimeException> onDamage) {
         this.onDamage = onDamage;
         executor = Loops.start(name);
@@ -106,7 +107,7 @@ public final class Loop implements Executor, AutoCloseable {
 
     /** Throws any other failure again. */
     private void takeDamage(RuntimeException failure) {
-        if (onDamage == null || !DamageException.isDamage(failure)) {
+        if (onDamage == null || !(DamageException.isDamage(failure) || DiskRoom.ranOut(failure))) {
             throw failure;
         }
         onDamage.accept(failure);

@@ -1,12 +1,12 @@
 package dev.switchyard.storage.identity;
 
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -97,7 +97,8 @@ final class SegmentWriter implements AutoCloseable {
         if (closed) {
             throw new IOException("the identity store is closed");
         }
-        return new FileOutputStream(file.toFile()).getChannel();
+        return FileChannel.open(
+                file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
     }
 
     /** On the caller's thread. The caller must close the table. */

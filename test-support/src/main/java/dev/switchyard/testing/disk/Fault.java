@@ -10,6 +10,12 @@ public enum Fault {
     SHORT,
     /** From then on, whatever needs a new block or name fails. A write may first fill the blocks that its file has. */
     FULL,
+    /** From then on every sync fails for lack of room, and drops what it was to save, as on a network's file system. */
+    FULL_AT_SYNC,
     /** From then on every change fails, so the files stay as a kill would leave them. */
-    DEAD
+    DEAD;
+
+    boolean lasts() {
+        return this == FULL || this == FULL_AT_SYNC || this == DEAD;
+    }
 }

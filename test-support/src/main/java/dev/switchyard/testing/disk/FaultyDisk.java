@@ -109,8 +109,9 @@ public final class FaultyDisk {
         if (fault == Fault.FULL && (change == Change.CREATE || change == Change.LINK || change == Change.RENAME)) {
             throw failure(fault, path);
         }
-        if (fault == Fault.REFUSED && change == Change.SYNC) {
+        if ((fault == Fault.REFUSED || fault == Fault.FULL_AT_SYNC) && change == Change.SYNC) {
             synced.revert(path);
+            throw failure(fault, path);
         }
         if (fault != Fault.REFUSED && fault != Fault.DEAD) {
             effect.make();
@@ -128,6 +129,7 @@ public final class FaultyDisk {
                 ? bytes
                 : switch (fault) {
                     case REFUSED, DEAD -> 0;
+                    case FULL_AT_SYNC -> bytes;
                     case TORN, SHORT -> 1 + random.nextInt(bytes);
                     case FULL -> bytes <= room ? bytes : random.nextBoolean() ? (int) room : 0;
                 };
@@ -148,13 +150,15 @@ public final class FaultyDisk {
         if (changesBeforeFault == -1) {
             struck = change + " " + folder.relativize(path);
         }
-        planned = fault == Fault.FULL || fault == Fault.DEAD ? fault : null;
+        planned = fault.lasts() ? fault : null;
         return fault;
     }
 
     private IOException failure(Fault fault, Path path) {
         refusals++;
         return new FileSystemException(
-                path.toString(), null, fault == Fault.FULL ? "No space left on device" : "Input/output error");
+                path.toString(),
+                null,
+                fault == Fault.FULL || fault == Fault.FULL_AT_SYNC ? "No space left on device" : "Input/output error");
     }
 }
