@@ -62,9 +62,6 @@ MISTAKES = {
     "`too_late` never says that it may have counted": [
         ("Admission", "doubtful ? Verdict.MAY_HAVE_COUNTED : verdict.code()", "verdict.code()"),
     ],
-    "identities on disk are taken to have no late events": [
-        ("PartitionState", "beforeS - settings.latenessS()));", "beforeS));"),
-    ],
     "a run is judged without waiting for the disk": [
         ("Admission", "if (search != null) {", "if (false) {"),
     ],

@@ -106,13 +106,20 @@ groups:
         annotations:
           summary: "Senders are being told to come back later. Their events turn late if this lasts."
           action: "Add nodes or memory, or free disk."
-      - alert: SwitchyardMemoryFilling
-        expr: switchyard_identities / switchyard_identities_limit > 0.8
-        for: 5m
+      - alert: SwitchyardIdentityRoomRunningOut
+        expr: switchyard_identity_room_seconds > 0 < 2 * 86400
+        for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has little memory left for identities. At the limit, its logs slow down and then refuse ingest."
-          action: "Add nodes or memory. Leave room for the replicas of a machine that fails."
+          summary: "At the present rate, {{ $labels.instance }} has no room for identities in {{ $value | humanizeDuration }}. New events then get 429."
+          action: "Add nodes, or shorten the span with switchyard retention --remember. Leave room for the replicas of a machine that fails."
+      - alert: SwitchyardNoRoomForIdentities
+        expr: switchyard_identity_room_seconds == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no memory or disk for more identities, so new events get 429."
+          action: "Add nodes, or shorten the span with switchyard retention --remember, which takes effect at once."
       - alert: SwitchyardClockOffset
         expr: max by (job, node) (abs(switchyard_clock_offset_seconds)) > 1
         for: 5m

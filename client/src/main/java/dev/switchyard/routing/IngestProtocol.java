@@ -29,9 +29,6 @@ public final class IngestProtocol {
     /** On the peer port only: takes the name of a node whose refusals this one should fetch again. */
     public static final int FETCH_REFUSALS = 68;
 
-    /** On the peer port only: as {@link #BACKFILL}, for events of the late list. */
-    public static final int BACKFILL_REFUSED = 69;
-
     /** How long a node holds a {@link #WATCH} while nothing changes. */
     public static final Duration WATCH_HOLD = Duration.ofSeconds(10);
 

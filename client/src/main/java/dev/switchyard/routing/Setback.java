@@ -7,6 +7,9 @@ import dev.switchyard.transport.RpcException;
 record Setback(Kind kind, String message) {
     static final Setback NO_LEADER = new Setback(Kind.NOT_TAKEN, "its log has no leader that can be reached");
     static final Setback OVERLOADED = new Setback(Kind.OVERLOADED, "the cluster is overloaded");
+    static final Setback NO_ROOM = new Setback(
+            Kind.OVERLOADED,
+            "a node has no memory or disk for new events: add nodes, or shorten `switchyard retention --remember`");
     static final Setback UNCONFIRMED = new Setback(Kind.IN_DOUBT, "its log's leader did not confirm it");
     static final Setback STALLED =
             new Setback(Kind.NOT_TAKEN, "its log has stopped answering, and other events needed the client's memory");
@@ -23,6 +26,7 @@ record Setback(Kind kind, String message) {
         return switch (outcome) {
             case NOT_LEADER -> NO_LEADER;
             case OVERLOADED -> OVERLOADED;
+            case NO_ROOM -> NO_ROOM;
             default -> UNCONFIRMED;
         };
     }

@@ -17,14 +17,16 @@ public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Intege
         JUDGED,
         /** Not looked at: this replica does not lead, or is not ready yet. Safe to send elsewhere. */
         NOT_LEADER,
-        /** Not looked at: memory or disk is short. Send again later. */
+        /** Not looked at: too much is waiting already. Send again later. */
         OVERLOADED,
         /** Any of the events may or may not be accepted. */
         IN_DOUBT,
         /** Not looked at: the bytes are not a run of events, or there are too many. */
         MALFORMED,
         /** Not looked at: the log has split, and some of the events belong in another. See {@link Verdicts#logs}. */
-        SPLIT
+        SPLIT,
+        /** Nothing is accepted: some of the events are new, and a replica has no memory or disk for more. */
+        NO_ROOM
     }
 
     public Verdicts(Outcome outcome, long loggedAtS, byte[] codes) {

@@ -49,7 +49,6 @@ import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.storage.DiskRowFiles;
-import dev.switchyard.storage.identity.Allowance;
 import dev.switchyard.transport.ConnectionLimit;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.NodeTls;
@@ -71,7 +70,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -157,11 +155,7 @@ public final class Node implements AutoCloseable {
                 ledger,
                 failures,
                 budget));
-        // Until control has been heard, the retention may be an older and shorter one.
-        AtomicBoolean heard = new AtomicBoolean();
-        watcher.every(
-                500,
-                () -> partitions.fit(memory, heard.get() ? control.retention().rememberS() : Allowance.FOR_EVER_S));
+        watcher.every(500, () -> partitions.fit(memory));
         LedgerService ledgerService = new LedgerService(
                 config.data(), config.charter(), readers, ledger, keep(new LedgerMemory(budget)), peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
@@ -213,8 +207,7 @@ public final class Node implements AutoCloseable {
                 statuses,
                 new LateListRecord(bootFolder, host::isDiskProven),
                 metrics.counting(partitions),
-                metrics.counting(partitions::backfill),
-                metrics.counting(partitions::backfillRefused)));
+                metrics.counting(partitions::backfill)));
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         refusals.complete(ingest.refusals());
@@ -227,7 +220,6 @@ public final class Node implements AutoCloseable {
         // Until it knows the tokens, it would turn good clients away for good.
         control.start(host).join();
         control.foundNewLogs(partitions::seed);
-        heard.set(true);
         workers.start(control, () -> !Heartbeat.onlyCatchesUp(config.self().name(), statuses.get()), sender::refresh);
         keep(new FinalityProbe(ledger, settings, metrics, wall));
         // A refused connection sends a client to another node, and leaves this one its cores for catching up.
@@ -252,7 +244,7 @@ public final class Node implements AutoCloseable {
         routes.add(BacklogRoute.of(ledger, caller, readers.prompt()));
         routes.addAll(keep(new RestateRoute(settings, control, control::seenLogTimeS, ledger, caller, readers.bulk()))
                 .routes());
-        routes.add(new LateBilling(ingest.refusals(), ingest::backfillRefused).route());
+        routes.add(new LateBilling(ingest.refusals(), ingest.gateway()::backfill).route());
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
         routes.add(new AdjustedRowsRoute(ledger, settings).route(reads));
@@ -293,11 +285,7 @@ public final class Node implements AutoCloseable {
                 partitions::parkedBytes);
         metrics.gauge(
                 "switchyard_identities",
-                "Identities that lateness keeps in this node's memory.",
-                () -> partitions.identities(IdentityCounts::needed));
-        metrics.gauge(
-                "switchyard_identities_in_memory",
-                "Those, and the older ones that it has room for.",
+                "Identities in this node's memory.",
                 () -> partitions.identities(IdentityCounts::inMemory));
         metrics.gauge(
                 "switchyard_identities_stored",
@@ -307,8 +295,14 @@ public final class Node implements AutoCloseable {
                 "switchyard_identity_memory_bytes",
                 "Memory that identities take.",
                 () -> partitions.identities(IdentityCounts::memoryBytes));
+        metrics.gauge("switchyard_identities_limit", "How many identities it has memory for.", memory::limit);
         metrics.gauge(
-                "switchyard_identities_limit", "How many identities within lateness it has memory for.", memory::limit);
+                "switchyard_identity_room_seconds",
+                "How long its room for identities lasts at the present rate: 0 once it has run out, and infinite if it suffices.",
+                () -> {
+                    Heartbeat.Shortage shortage = memory.remembered().shortage();
+                    return shortage == null ? Double.POSITIVE_INFINITY : shortage.inS();
+                });
     }
 
     private <T extends AutoCloseable> T keep(T part) {

@@ -22,7 +22,7 @@ class FullMemoryTest {
     private final ClusterApi api = CLUSTER.api();
 
     @Test
-    void aFollowerWithNeitherMemoryNorTimeForMoreIdentitiesHoldsEventsOffUntilSomeExpire() {
+    void aFollowerWithNeitherMemoryNorTimeForMoreIdentitiesHoldsNewEventsOffUntilTheOperatorShortensTheSpan() {
         String small = CLUSTER.local().names().get(0);
         CLUSTER.done("drain", small);
         CLUSTER.local().stop(small);
@@ -36,15 +36,34 @@ class FullMemoryTest {
                         .anyMatch(node -> node.name().equals(small) && node.leaders() == 0));
         HttpUser user = new HttpUser(api);
 
+        long fewS = user.sendNow("few", TENANTS / 4);
+        TestCluster.await("status foresees it", () -> warning().startsWith("At the present rate, " + small));
+        assertThat(CLUSTER.status().roomRunsOutAt()).isAfter(CLUSTER.status().logTime());
+        user.awaitLogTime(Instant.ofEpochSecond(fewS + 2));
         long sentS = user.sendNow("first", TENANTS);
 
-        TestCluster.await(
-                "a resend is turned away", () -> statusOfSending("first", Instant.ofEpochSecond(sentS)) == 429);
+        TestCluster.await("status says that it is full", () -> warning().startsWith(small + " has no memory"));
+        assertThat(warning()).contains("Add nodes", "retention --remember");
         JsonNode sealed = user.awaitSealed(new Window(2, sentS - sentS % 2));
         assertThat(sealed.findValuesAsText("count")).hasSize(TENANTS).containsOnly("1");
+        user.awaitLogTime(Instant.ofEpochSecond(sentS + 2 * TestCluster.SMALL.latenessS() + 3));
+        assertThat(statusOfSending("second", api.status().logTime())).isEqualTo(429);
+        assertThat(user.send(HttpUser.events("first", TENANTS, api.status().logTime())))
+                .hasSize(TENANTS)
+                .containsOnly("duplicate");
+
+        CLUSTER.done("retention", "--remember", "1s");
+
         TestCluster.await(
                 "events are taken again",
                 () -> statusOfSending("second", api.status().logTime()) == 200);
+    }
+
+    private String warning() {
+        return CLUSTER.status().warnings().stream()
+                .filter(warning -> warning.contains("identities"))
+                .findAny()
+                .orElse("");
     }
 
     private int statusOfSending(String id, Instant time) {

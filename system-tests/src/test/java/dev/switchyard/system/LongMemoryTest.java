@@ -7,6 +7,7 @@ import dev.switchyard.client.SendResult;
 import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.UsageEvent;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
@@ -29,11 +30,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** One batch is sent again and again, while the cluster has less and less room for it. No log is retained. */
+/** One batch is sent again and again, while the cluster has less and less memory for it. No log is retained. */
 @Tag("long")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LongMemoryTest {
-    /** More than the smallest volume holds. */
     private static final int TENANTS = 20_000;
 
     private static final long LATENESS_S = 8;
@@ -73,20 +73,24 @@ class LongMemoryTest {
 
     @Test
     @Order(2)
-    void withNoMemoryOrTimeToSpareItIsFoundOnDiskEvenAfterEveryDiskWasReplaced() throws IOException {
+    void withNoMemoryToSpareItIsFoundOnDiskWhateverItsTimeEvenAfterEveryDiskWasReplaced() throws IOException {
         for (String node : CLUSTER.local().names()) {
             CLUSTER.local().kill(node);
             Folders.delete(CLUSTER.local().data(node));
             CLUSTER.local()
-                    .withJavaOptions(List.of(
-                            "-XX:TieredStopAtLevel=1", "-Dswitchyard.longMemoryBytes=0", "-Dswitchyard.sweptVolumes=0"))
+                    .withJavaOptions(List.of("-XX:TieredStopAtLevel=1", "-Dswitchyard.mostIdentities=" + TENANTS / 2))
                     .start(node);
             CLUSTER.local().awaitReady();
         }
         TestCluster.await(
-                "it has left memory", () -> CLUSTER.status().rememberedSince().isAfter(sent));
+                "it has left memory", () -> CLUSTER.status().nodes().stream().noneMatch(Status.Node::memoryLow));
 
         assertThat(resend(sent)).containsOnly("duplicate");
+        assertThat(resend(CLUSTER.status().logTime())).containsOnly("duplicate");
+        // As from a dead letter, whose sender has since had the event accepted with a new time.
+        assertThat(user.send("/v1/events?backfill=true", HttpUser.events("first", TENANTS, sent.minusSeconds(3600))))
+                .containsOnly("duplicate");
+        assertThat(CLUSTER.status().rememberedSince()).isBeforeOrEqualTo(sent);
         assertThat(CLUSTER.status().certainSince()).isNull();
         SendResult never = sendOne("never");
         assertThat(never.verdict()).isEqualTo(Verdict.TOO_LATE);

@@ -6,6 +6,7 @@ import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.job.testing.JobPacker;
 import dev.switchyard.load.DataReadingJob;
 import dev.switchyard.load.LoadPlan;
+import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -95,8 +96,11 @@ final class BenchOptions {
     @Option(names = "--windows", paramLabel = "SIZES", description = "Default: 10s,1m.")
     private String windows = "10s,1m";
 
-    @Option(names = "--lateness", paramLabel = "TIME", description = "Default: 15s, so that identities expire.")
+    @Option(names = "--lateness", paramLabel = "TIME", description = "Default: 15s.")
     private String lateness = "15s";
+
+    @Option(names = "--remember", paramLabel = "TIME", description = "Default: 24h, as for `up`.")
+    private @Nullable String remember;
 
     @Option(names = "--tls", description = "TLS for clients and between nodes.")
     private boolean tls;
@@ -155,6 +159,7 @@ final class BenchOptions {
         values.put("--port", port != null ? port : Ports.freeRange(Math.max(1, Math.min(nodes, 1000)) * Member.PORTS));
         values.put("--windows", windows);
         values.put("--lateness", lateness);
+        values.put("--remember", remember);
         values.put("--max-future", "10s");
         values.put("--retain-log", "0s");
         values.put("--partitions", partitions != null || isBare() ? partitions : (Integer) METERLINE_PARTITIONS);
@@ -170,12 +175,14 @@ final class BenchOptions {
         return all;
     }
 
-    Map<String, Object> ranWith(LoadPlan plan, Settings settings) {
+    Map<String, Object> ranWith(LoadPlan plan, Settings settings, long rememberS) {
         return Map.of(
                 "load",
                 load.describe(plan),
                 "settings",
                 settings,
+                "remember_s",
+                rememberS,
                 "nodes",
                 nodes,
                 "tls",
@@ -190,15 +197,16 @@ final class BenchOptions {
                 Runtime.version().toString());
     }
 
-    List<String> notes(Settings settings, long warmUpS) {
+    List<String> notes(Settings settings, long rememberS, long warmUpS) {
         return List.of(
                 "%d nodes, %d partitions in %d logs, windows of %s, fsync before each ack. The log is trimmed as soon as it can be."
                         .formatted(nodes, settings.partitions(), settings.logs(), windows),
-                "The first %d s are left out as warm-up. Lateness is %s, so identities were %s."
+                "The first %d s are left out as warm-up. Lateness is %s and --remember is %s, so identities were %s."
                         .formatted(
                                 warmUpS,
                                 lateness,
-                                warmUpS > settings.latenessS() ? "at their steady size and expiring" : "STILL GROWING"),
+                                Durations.format(rememberS),
+                                warmUpS > rememberS ? "at their steady size and expiring" : "STILL GROWING"),
                 ramp() == Ramp.NONE
                         ? "There was no ramp: v1 owned everything in both phases."
                         : "With two versions, v2 owns " + RAMP_PERCENT

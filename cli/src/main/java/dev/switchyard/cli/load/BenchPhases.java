@@ -1,5 +1,6 @@
 package dev.switchyard.cli.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.load.Figures;
@@ -40,6 +41,8 @@ final class BenchPhases {
     }
 
     BenchResult run(LoadPlan plan) throws IOException, InterruptedException {
+        JsonNode status = cluster.api().get("/v1/status", JsonNode.class);
+        long rememberS = Math.max(status.at("/retention/remember_s").asLong(), settings.latenessS());
         long warmUpS = warmUp();
         Stopwatch whole = load.startStopwatch();
         BenchResult.Phase one = oneVersion();
@@ -56,8 +59,8 @@ final class BenchPhases {
                 figures,
                 memory,
                 report,
-                options.ranWith(plan, settings),
-                options.notes(settings, warmUpS));
+                options.ranWith(plan, settings, rememberS),
+                options.notes(settings, rememberS, warmUpS));
     }
 
     private BenchResult.Phase oneVersion() throws IOException, InterruptedException {

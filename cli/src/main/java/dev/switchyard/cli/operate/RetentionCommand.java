@@ -37,7 +37,7 @@ public final class RetentionCommand extends ClusterCommand {
             names = "--remember",
             converter = Lifespan.class,
             paramLabel = "TIME",
-            description = "How long identities are remembered, as room allows. Never less than lateness.")
+            description = "For how long a resend is a duplicate, whatever its time. Never less than lateness.")
     private @Nullable Duration remember;
 
     @Override

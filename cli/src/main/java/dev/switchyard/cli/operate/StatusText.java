@@ -23,7 +23,7 @@ final class StatusText {
         Settings settings = status.settings();
         Status.Ramp ramp = status.ramp();
         return headline(status.logTime().toString(), status.epoch(), status.caughtUp())
-                + (status.epoch() == 0 ? "" : "Identities are remembered since " + status.rememberedSince() + ".\n")
+                + (status.epoch() == 0 ? "" : identities(status))
                 + "Release %s. Windows %s, lateness %s, grace %s, %s.\n\n"
                         .formatted(
                                 status.release(),
@@ -47,6 +47,13 @@ final class StatusText {
                 + guards(status)
                 + "\n" + nodes(status)
                 + problems(status);
+    }
+
+    private static String identities(Status status) {
+        long rememberS =
+                Math.max(status.retention().rememberS(), status.settings().latenessS());
+        return "Identities are remembered for " + Durations.format(rememberS) + ", and since "
+                + status.rememberedSince() + ".\n";
     }
 
     private static String guards(Status status) {

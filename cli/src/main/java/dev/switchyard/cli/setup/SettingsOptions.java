@@ -70,7 +70,7 @@ public final class SettingsOptions {
             names = "--remember",
             converter = Lifespan.class,
             paramLabel = "TIME",
-            description = "How long identities are remembered, as room allows. Default: 24h.")
+            description = "For how long a resend is a duplicate, whatever its time. Default: 24h.")
     private @Nullable Duration remember;
 
     @Option(names = "--await-restore", description = "Keep past windows pending until `restore` has loaded a backup.")

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Change.Tick.class, name = "tick"),
     @JsonSubTypes.Type(value = Change.Barrier.class, name = "barrier"),
     @JsonSubTypes.Type(value = Change.Upgrade.class, name = "upgrade"),
+    @JsonSubTypes.Type(value = Change.FitRemember.class, name = "fit_remember"),
     @JsonSubTypes.Type(value = Change.Order.class, name = "order"),
     @JsonSubTypes.Type(value = Change.Step.class, name = "step"),
     @JsonSubTypes.Type(value = Change.Finish.class, name = "finish"),
@@ -46,6 +47,9 @@ public sealed interface Change {
 
     /** Entries before the first of these follow the rules of release 0.3, so that a replay does what they did. */
     record Upgrade() implements Change {}
+
+    /** Makes a promise of an older release's span for identities, cut to what the nodes have room for. */
+    record FitRemember(long keepableS) implements Change {}
 
     /**
      * An operator's command, with what only the leader can find out.

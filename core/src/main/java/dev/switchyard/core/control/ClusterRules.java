@@ -34,6 +34,7 @@ final class ClusterRules {
         } else if (command instanceof Command.RevokeToken revoke) {
             return revokeToken(revoke.name());
         } else if (command instanceof Command.SetRetention retention) {
+            Refusal.ifAny(objection);
             return setRetention(retention);
         } else if (command instanceof Command.Drain drain) {
             return drain(drain.node(), true);
@@ -125,7 +126,10 @@ final class ClusterRules {
         Retention retention = new Retention(
                 Objects.requireNonNullElse(change.logS(), before.logS()),
                 windowsS,
-                Objects.requireNonNullElse(change.rememberS(), before.rememberS()));
+                Objects.requireNonNullElse(change.rememberS(), before.rememberS()),
+                change.rememberS() != null && before.rememberSetBy() == Retention.SetBy.UPGRADE
+                        ? Retention.SetBy.OPERATOR
+                        : before.rememberSetBy());
         String detail = "the log is kept for " + Durations.format(retention.logS())
                 + state.settings.windowsS().stream()
                         .map(sizeS -> ", " + Durations.format(sizeS) + " windows for "
@@ -139,6 +143,24 @@ final class ClusterRules {
             state.note(actor, "set_retention", detail, null);
         }
         return Outcome.done(detail, retention);
+    }
+
+    void fitRemember(long keepableS) {
+        Retention before = state.config.retention();
+        if (before.rememberSetBy() != Retention.SetBy.OLDER_RELEASE) {
+            return;
+        }
+        long rememberS = Math.min(before.rememberS(), Math.max(keepableS, state.settings.latenessS()));
+        Retention.SetBy setBy = rememberS < before.rememberS() ? Retention.SetBy.UPGRADE : Retention.SetBy.OPERATOR;
+        state.config = state.config.withRetention(new Retention(before.logS(), before.windowsS(), rememberS, setBy));
+        if (setBy == Retention.SetBy.UPGRADE) {
+            state.note(
+                    actor,
+                    "set_retention",
+                    "identities are kept for %s, since the nodes have no room for %s"
+                            .formatted(Durations.format(rememberS), Durations.format(before.rememberS())),
+                    null);
+        }
     }
 
     private Outcome drain(String node, boolean draining) {

@@ -162,6 +162,8 @@ public final class ControlState {
         } else if (change instanceof Change.Upgrade && !upgraded) {
             upgraded = true;
             new UpgradeRules(this, "(cluster)").upgrade();
+        } else if (change instanceof Change.FitRemember fit) {
+            new ClusterRules(this, "(cluster)").fitRemember(fit.keepableS());
         } else if (change instanceof Change.Order order) {
             obey(order);
         } else if (change instanceof Change.Step step && step.revision() == config.revision()) {

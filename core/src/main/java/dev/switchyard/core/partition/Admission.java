@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,11 +98,12 @@ final class Admission {
             inTime = new boolean[valid.length];
             remembered = new boolean[valid.length];
         }
-        search = intake == Intake.REFUSED_BEFORE
-                ? identities.findAtAnyTime(fingerprints, run.timesNanos(), remembered, finished)
-                : identities.find(fingerprints, run.timesNanos(), remembered, finished);
+        search = identities.find(fingerprints, remembered, finished);
         if (search != null) {
             return null;
+        }
+        if (intake == Intake.RESENDS_ONLY && !IntStream.range(0, run.count()).allMatch(i -> remembered[i])) {
+            return Verdicts.of(Verdicts.Outcome.NO_ROOM);
         }
         longNames.advance(logTimeS);
         anyHeldBack = false;

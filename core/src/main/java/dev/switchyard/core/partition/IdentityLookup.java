@@ -8,21 +8,14 @@ public interface IdentityLookup {
     interface Search extends Runnable {}
 
     /**
-     * Sets {@code found[i]} to whether each identity has been added and is remembered. One that left memory long ago is
-     * sure to be found only if it comes with the time that it was accepted with.
+     * Sets {@code found[i]} to whether each identity has been added and is remembered.
      *
      * @param finished what an earlier call for the same identities returned, once it has run; otherwise null. One
      *     that has not run finds nothing.
      * @return null if it has answered; otherwise what must run before it is asked again
      */
     @Nullable
-    Search find(Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished);
-
-    /** As {@link #find}, whatever time each was accepted with and whatever that costs. A store that goes by times overrides it. */
-    default @Nullable Search findAtAnyTime(
-            Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
-        return find(identities, timesNanos, found, finished);
-    }
+    Search find(Fingerprints identities, boolean[] found, @Nullable Search finished);
 
     /**
      * Directly follows a {@link #find} that has answered. It takes the identities in order, and marks those that are claimed as found too. One that is

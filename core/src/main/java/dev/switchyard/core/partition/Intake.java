@@ -5,6 +5,6 @@ public enum Intake {
     LIVE,
     /** What is too late becomes an adjustment. */
     BACKFILL,
-    /** A backfill of events that were refused. Their senders may have had them accepted since, with any time. */
-    REFUSED_BEFORE
+    /** The log has no room for new identities, so it answers only a run that has none. */
+    RESENDS_ONLY
 }

@@ -27,12 +27,11 @@ public final class Rehearsal {
     /** Claims nothing, so a rehearsal cannot change any later verdict. */
     private record ReadOnly(IdentityLookup store) implements IdentityLookup {
         @Override
-        public @Nullable Search find(
-                Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+        public @Nullable Search find(Fingerprints identities, boolean[] found, @Nullable Search finished) {
             // No answer matters here, and a search of the disk would hold up the store's thread.
             Search skipped = null;
             do {
-                skipped = store.find(identities, timesNanos, found, skipped);
+                skipped = store.find(identities, found, skipped);
             } while (skipped != null);
             return null;
         }

@@ -41,7 +41,6 @@ class AdmissionTest {
     static final class Remembered implements IdentityStore {
         final Set<String> all = new HashSet<>();
         private final Set<String> claims = new HashSet<>();
-        int searchesAtAnyTime;
 
         @Override
         public boolean covers(long index) {
@@ -54,15 +53,11 @@ class AdmissionTest {
         }
 
         @Override
-        public @Nullable Search find(
-                Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
-            return null;
-        }
-
-        @Override
-        public @Nullable Search findAtAnyTime(
-                Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
-            searchesAtAnyTime++;
+        public @Nullable Search find(Fingerprints identities, boolean[] found, @Nullable Search finished) {
+            List<String> listed = RandomEvents.listed(identities);
+            for (int i = 0; i < listed.size(); i++) {
+                found[i] = all.contains(listed.get(i));
+            }
             return null;
         }
 
@@ -295,15 +290,19 @@ class AdmissionTest {
     }
 
     @Test
-    void onlyEventsThatWereRefusedBeforeAreSoughtAtAnyTime() {
-        Bytes old = at(EventFormat.nanos(NOW_S - 86_400, 0));
+    void withNoRoomAResendIsStillADuplicateAndARunWithANewEventAddsNothing() {
+        long first = EventFormat.nanos(NOW_S - 1, 0);
+        List<Verdicts> replies = new ArrayList<>();
+        leader.submit(at(first), Intake.LIVE, NOW_S * 1000, 1, verdicts -> {});
+        settle();
 
-        leader.submit(old, Intake.LIVE, NOW_S * 1000, 1, verdicts -> {});
-        leader.submit(old, Intake.BACKFILL, NOW_S * 1000, 1, verdicts -> {});
-        assertThat(atLeader.searchesAtAnyTime).isZero();
+        leader.submit(at(first), Intake.RESENDS_ONLY, NOW_S * 1000, 1, replies::add);
+        leader.submit(at(first, first + 1), Intake.RESENDS_ONLY, NOW_S * 1000, 1, replies::add);
+        settle();
 
-        leader.submit(old, Intake.REFUSED_BEFORE, NOW_S * 1000, 1, verdicts -> {});
-        assertThat(atLeader.searchesAtAnyTime).isOne();
+        assertThat(replies.get(0).get(0)).isEqualTo(Verdict.DUPLICATE);
+        assertThat(replies.get(1).outcome()).isEqualTo(Verdicts.Outcome.NO_ROOM);
+        assertThat(atFollower.all).hasSize(1);
     }
 
     private static Bytes at(long... timesNanos) {

@@ -15,8 +15,7 @@ public final class NoIdentities implements IdentityStore {
     public void add(Fingerprints identities, long earliestS, long latestS) {}
 
     @Override
-    public @Nullable Search find(
-            Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+    public @Nullable Search find(Fingerprints identities, boolean[] found, @Nullable Search finished) {
         return null;
     }
 

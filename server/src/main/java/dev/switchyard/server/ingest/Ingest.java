@@ -54,12 +54,10 @@ public final class Ingest implements AutoCloseable {
     private final PartitionIngress fromClients;
     private final PartitionIngress localBackfill;
     private final PartitionIngress backfillFromClients;
-    private final PartitionIngress localRefused;
     private final Relay relay;
     private final EventRouter toLeaders;
     private final EventRouter toRelays;
     private final EventRouter backfillToLeaders;
-    private final EventRouter refusedToLeaders;
     private final Refusals refusals;
     private volatile boolean large;
 
@@ -67,7 +65,6 @@ public final class Ingest implements AutoCloseable {
      * @param routing the event loop that sends events on, best that of the sockets of {@code peers}
      * @param replicas the status of each replica on this node
      * @param backfill as {@code ingress}, but it backfills what is too late
-     * @param backfillRefused as {@code backfill}, for events of the late list
      */
     public Ingest(
             NodeConfig config,
@@ -78,8 +75,7 @@ public final class Ingest implements AutoCloseable {
             Supplier<List<ReplicaStatus>> replicas,
             LateListRecord lateList,
             PartitionIngress ingress,
-            PartitionIngress backfill,
-            PartitionIngress backfillRefused) {
+            PartitionIngress backfill) {
         this.link = link;
         settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
@@ -91,7 +87,6 @@ public final class Ingest implements AutoCloseable {
         localBackfill = refusals.aroundBackfill(backfill);
         backfillFromClients =
                 refusals.aroundBackfill((partition, events) -> ClientCheck.submit(backfill, partition, events));
-        localRefused = refusals.aroundBackfill(backfillRefused);
         String self = config.self().peerAddress();
         RoutingPolicy policy = RoutingPolicy.forGateway(
                 GATEWAY_PATIENCE,
@@ -100,8 +95,6 @@ public final class Ingest implements AutoCloseable {
                 settings.partitioner(), leaders, carrier(self, local, new RpcCarrier(peers)), policy, routing);
         Carrier backfills = carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL));
         backfillToLeaders = new EventRouter(settings.partitioner(), leaders, backfills, policy, routing);
-        Carrier refused = carrier(self, localRefused, new RpcCarrier(peers, IngestProtocol.BACKFILL_REFUSED));
-        refusedToLeaders = new EventRouter(settings.partitioner(), leaders, refused, policy, routing);
         relay = new Relay(toLeaders, routing);
         toRelays = new EventRouter(
                 settings.partitioner(),
@@ -118,7 +111,6 @@ public final class Ingest implements AutoCloseable {
         peerPort.register(IngestProtocol.RELAY, request -> submissions.submit(relay, request));
         clientPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(backfillFromClients, request));
         peerPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(localBackfill, request));
-        peerPort.register(IngestProtocol.BACKFILL_REFUSED, request -> submissions.submit(localRefused, request));
         refusals.serve(peerPort, loop);
         loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
     }
@@ -151,26 +143,17 @@ public final class Ingest implements AutoCloseable {
         };
     }
 
-    /** Backfills events of the late list. */
-    public CompletableFuture<BatchResult> backfillRefused(Bytes events, int count) {
-        return refusedToLeaders.submit(events, count, Map.of());
-    }
-
     public Refusals refusals() {
         return refusals;
     }
 
     /** The bytes of events that the gateway holds while they await verdicts. */
     public long gatewayBytes() {
-        return toLeaders.heldBytes()
-                + toRelays.heldBytes()
-                + backfillToLeaders.heldBytes()
-                + refusedToLeaders.heldBytes();
+        return toLeaders.heldBytes() + toRelays.heldBytes() + backfillToLeaders.heldBytes();
     }
 
     @Override
     public void close() {
-        refusedToLeaders.close();
         backfillToLeaders.close();
         toRelays.close();
         toLeaders.close();
@@ -195,7 +178,7 @@ public final class Ingest implements AutoCloseable {
     private void look() {
         scout.look();
         int logs = logs();
-        List.of(toLeaders, toRelays, backfillToLeaders, refusedToLeaders).forEach(router -> router.growTo(logs));
+        List.of(toLeaders, toRelays, backfillToLeaders).forEach(router -> router.growTo(logs));
         large = link.members().size() > MOST_DIRECT_NODES;
     }
 }

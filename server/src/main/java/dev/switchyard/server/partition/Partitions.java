@@ -2,6 +2,7 @@ package dev.switchyard.server.partition;
 
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.ParkingRoom;
@@ -29,7 +30,7 @@ import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.SideWorkers;
 import dev.switchyard.server.worker.Workers;
-import dev.switchyard.storage.identity.Holdings;
+import dev.switchyard.storage.identity.Allowance;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
@@ -186,20 +187,11 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     /** As {@link #submit}, but it backfills what is too late. Its answer waits a little for the adjustments to show. */
     public CompletableFuture<Verdicts> backfill(int partition, Bytes events) {
-        return backfill(partition, events, Intake.BACKFILL);
-    }
-
-    /** As {@link #backfill}, for events of the late list. */
-    public CompletableFuture<Verdicts> backfillRefused(int partition, Bytes events) {
-        return backfill(partition, events, Intake.REFUSED_BEFORE);
-    }
-
-    private CompletableFuture<Verdicts> backfill(int partition, Bytes events, Intake intake) {
         return inheritance
                 .learn()
                 .handle((learned, failure) -> failure == null)
                 .thenCompose(known -> known
-                        ? submit(partition, events, intake)
+                        ? submit(partition, events, Intake.BACKFILL)
                         : CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED)))
                 .thenCompose(verdicts -> IntStream.range(0, verdicts.codes().length)
                                 .anyMatch(event -> verdicts.get(event) == Verdict.ADJUSTED)
@@ -214,24 +206,21 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         if (machine == null || !machine.isLeading()) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
-        if (shared.disk.isLow()
-                || machine.followersLackRoom()
-                || shared.link.isOnFullNode(GroupId.partition(partition))
-                || heldBytes.get() > maxHeldBytes) {
+        if (machine.followersLackRoom()) {
+            return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NO_ROOM));
+        }
+        if (heldBytes.get() > maxHeldBytes) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED));
         }
+        boolean full = shared.disk.isLow() || shared.link.isOnFullNode(GroupId.partition(partition));
         int bytes = events.length();
         heldBytes.addAndGet(bytes);
         long askedMs = Loop.nowMs();
-        // A replica that is elected but still loads is not short of CPU, nor is one that searches its whole disk.
-        boolean gauged = machine.isLeading() && intake != Intake.REFUSED_BEFORE;
-        if (gauged) {
-            gauge.asked(partition, bytes);
-        }
+        gauge.asked(partition, bytes);
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
-        machine.submit(events, intake, verdicts -> {
+        machine.submit(events, full ? Intake.RESENDS_ONLY : intake, verdicts -> {
             heldBytes.addAndGet(-bytes);
-            if (gauged && verdicts.outcome() == Verdicts.Outcome.JUDGED) {
+            if (verdicts.outcome() == Verdicts.Outcome.JUDGED) {
                 gauge.judged(Loop.nowMs() - askedMs);
             }
             reply.complete(verdicts);
@@ -290,10 +279,6 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return Objects.requireNonNull(machines.get(partition), "the log has moved");
     }
 
-    public int replicas() {
-        return machines.size();
-    }
-
     /** One of the counts, over all replicas. */
     public long identities(ToLongFunction<IdentityCounts> count) {
         return machines.values().stream()
@@ -302,15 +287,22 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 .sum();
     }
 
-    /** Sees whether the identities that lateness needs fit, and shares out the room that they leave. */
-    public void fit(IdentityRoom room, long rememberS) {
-        room.look(identities(IdentityCounts::needed), replicas());
-        List<Holdings> holdings = machines.values().stream()
-                .map(each -> each.identities().holdings())
-                .toList();
-        var disk = new IdentityRoom.Disk(shared.disk.totalBytes(), shared.disk.spareBytes());
-        shared.longMemory.allow(room.allow(rememberS, holdings, identities(IdentityCounts::memoryBytes), disk));
-        room.note(holdings, shared.longMemory.inheritedThroughS());
+    /** Sees whether the identities fit, and tells the stores what to keep. */
+    public void fit(IdentityRoom room) {
+        // In this order, so that the retention is no older than the time.
+        long heardS = shared.link.timeline().timeS();
+        long rememberS = Math.max(shared.link.retention().rememberS(), shared.settings.latenessS());
+        List<IdentityCounts> stores =
+                machines.values().stream().map(PartitionMachine::identities).toList();
+        Heartbeat.Disk disk = shared.disk.report();
+        room.look(
+                new IdentityRoom.Held(
+                        stores.stream().map(IdentityCounts::holdings).toList(),
+                        stores.stream().mapToLong(IdentityCounts::inMemory).sum(),
+                        shared.longMemory.inheritedThroughS()),
+                rememberS,
+                disk.low() ? 0 : disk.freeBytes() - disk.reserveBytes());
+        shared.longMemory.allow(new Allowance(rememberS, heardS, room.spillUpTo()));
     }
 
     public long parkedBytes() {

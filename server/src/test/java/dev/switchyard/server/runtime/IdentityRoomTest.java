@@ -3,33 +3,21 @@ package dev.switchyard.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.cluster.Heartbeat.Memory;
-import dev.switchyard.server.runtime.IdentityRoom.Disk;
+import dev.switchyard.core.control.cluster.Heartbeat.Shortage;
+import dev.switchyard.server.runtime.IdentityRoom.Held;
 import dev.switchyard.server.runtime.IdentityRoom.Machine;
-import dev.switchyard.storage.identity.Allowance;
 import dev.switchyard.storage.identity.Holdings;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class IdentityRoomTest {
     private static final long GIB = 1L << 30;
-    private static final Disk EMPTY_DISK = new Disk(400 * GIB, 390 * GIB);
-
-    /** Two stores, with a volume of 1 GiB in memory and 10 on disk closed at each second from 1 to 12. Sweeping one takes an eighth of a thread. */
-    private static final List<Holdings> STORES = List.of(volumesFrom(1), volumesFrom(2));
-
-    private static Holdings volumesFrom(long firstS) {
-        return new Holdings(
-                LongStream.range(0, 6)
-                        .mapToObj(i -> new Holdings.Spare(firstS + 2 * i, GIB, 10 * GIB))
-                        .toList(),
-                0,
-                0,
-                0.125);
-    }
+    private static final long DAY_S = 86_400;
 
     @ParameterizedTest
     @CsvSource({
@@ -45,74 +33,95 @@ class IdentityRoomTest {
     void aNodeTakesReplicasOnlyWhileTwoMoreWouldFit(long identities, int replicas, Memory expected) {
         IdentityRoom room = new IdentityRoom(new Machine(40_000, 0, 12, 1), () -> 0);
         assertThat(room.limit()).isEqualTo(1000);
-        room.look(identities, replicas);
+        room.look(new Held(Collections.nCopies(replicas, Holdings.NONE), identities, 0), DAY_S, GIB);
         assertThat(room.state()).isEqualTo(expected);
     }
 
     @Test
-    void theOldestOfAnyStoreGoBeyondATenthOfMemoryAndAQuarterOfTheDisk() {
-        assertThat(room(1).allow(60, STORES, 13 * GIB, EMPTY_DISK)).isEqualTo(new Allowance(60, 6, 2, 24));
-    }
-
-    @Test
-    void justBeforeItIsFullEvenWhatLatenessNeedsGoesToDisk() {
+    void justBeforeItIsFullTheOldestGoToDisk() {
         IdentityRoom room = room(1);
-        room.look(room.limit() * 96 / 100, 3);
-        assertThat(room.allow(60, STORES, 0, EMPTY_DISK).spills()).isFalse();
-        room.look(room.limit() * 98 / 100, 3);
-        assertThat(room.allow(60, STORES, 0, EMPTY_DISK).spills()).isTrue();
+        room.look(new Held(List.of(), room.limit() * 96 / 100, 0), DAY_S, GIB);
+        assertThat(room.spillUpTo()).isZero();
+        room.look(new Held(List.of(), room.limit() * 98 / 100, 0), DAY_S, GIB);
+        assertThat(room.spillUpTo()).isPositive();
     }
 
     @Test
     void nodesOnOneMachineShareItsRoom() {
-        assertThat(room(3).allow(60, STORES, 13 * GIB, EMPTY_DISK)).isEqualTo(new Allowance(60, 10, 9, 8));
         assertThat(3 * room(3).limit()).isLessThan(room(1).limit());
     }
 
     @Test
-    void whatLatenessNeedsPushesTheRestOutOfMemory() {
-        long spare = 60 * GIB - 4 * GIB - 11 * GIB;
-        assertThat(room(1).allow(60, STORES, spare + 10 * GIB, EMPTY_DISK).memoryAfterS())
-                .isEqualTo(10);
-        assertThat(room(1).allow(60, STORES, spare + 12 * GIB, EMPTY_DISK).memoryAfterS())
-                .isEqualTo(Long.MAX_VALUE);
+    void aRateThatFitsForTheWholeSpanIsNoShortageHoweverFullTheNode() {
+        long perS = room(1).limit() / DAY_S;
+        assertThat(shortage(store(perS, 1440, perS), DAY_S, 500 * GIB)).isNull();
+        assertThat(shortage(store(perS, 10, perS), DAY_S, 500 * GIB)).isNull();
+    }
+
+    /** At that rate the cores can sweep no volume on disk. */
+    @Test
+    void memoryRunsOutWhenThePresentRateHasFilledItUnlessTheSpanIsShorter() {
+        long lastsS = room(1).limit() / 3_000_000;
+        Holdings young = store(3_000_000, 10, 3_000_000);
+        assertThat(shortage(young, DAY_S, 500 * GIB)).isEqualTo(new Shortage(lastsS - 600, false));
+        assertThat(shortage(young, lastsS - 1, 500 * GIB)).isNull();
     }
 
     @Test
-    void aDiskThatFillsIsGivenBackBeforeItIsLow() {
-        assertThat(room(1).allow(60, STORES, 0, new Disk(4000 * GIB, 120 * GIB)).diskAfterS())
-                .isEqualTo(Long.MIN_VALUE);
-        assertThat(room(1).allow(60, STORES, 0, new Disk(4000 * GIB, 20 * GIB)).diskAfterS())
-                .isEqualTo(5);
+    void whatExpiresMeanwhilePutsTheShortageOff() {
+        // 10,000 more come each second than go, and the disk holds 100 million more.
+        Shortage shortage = shortage(store(10_000, 1440, 20_000), DAY_S, 15 * 100_000_000L);
+        assertThat(shortage).isNotNull().matches(Shortage::ofDisk);
+        assertThat(shortage.inS()).isBetween(9_900L, 10_100L);
     }
 
     @Test
-    void aDiskThatIsLowForAWhileCostsNoIdentityAndOneThatStaysLowCostsOnlyWhatHelps() {
-        AtomicLong nowMs = new AtomicLong();
-        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 12, 1), nowMs::get);
-        Disk full = new Disk(5000 * GIB, -200 * GIB);
-        room.allow(60, STORES, 0, new Disk(5000 * GIB, 1000 * GIB));
-
-        nowMs.set(240_000);
-        assertThat(room.allow(60, STORES, 0, full).diskAfterS()).isEqualTo(Long.MIN_VALUE);
-
-        nowMs.set(360_000);
-        assertThat(room.allow(60, STORES, 0, full).diskAfterS()).isEqualTo(11);
+    void aNodeThatRefusesEventsSaysSoThoughItsRateHasFallenToNothing() {
+        IdentityRoom room = room(1);
+        room.look(new Held(List.of(), room.limit() + 1, 0), DAY_S, GIB);
+        assertThat(room.remembered().shortage()).isEqualTo(new Shortage(0, false));
+        assertThat(shortage(Holdings.NONE, DAY_S, 0)).isEqualTo(new Shortage(0, true));
     }
 
     @Test
-    void aNodeThatStartsOnALowDiskForgetsNothingAtOnce() {
-        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 12, 1), () -> 0);
-
-        assertThat(room.allow(60, STORES, 0, new Disk(5000 * GIB, -200 * GIB)).diskAfterS())
-                .isEqualTo(Long.MIN_VALUE);
+    void anUpgradeGetsASpanThatFitsTheRateFromBeforeTheSendersStopped() {
+        assertThat(keepableS(store(1000, 1440, 0))).isGreaterThan(DAY_S);
+        long keepableS = keepableS(store(3_000_000, 10, 0));
+        assertThat(keepableS).isBetween(3000L, 4000L);
+        assertThat(shortage(store(3_000_000, 10, 3_000_000), keepableS, 500 * GIB))
+                .isNull();
     }
 
-    /** Of a node that has been running for an hour. */
+    @Test
+    void anUpgradeGivesUpTheVolumesOnDiskThatCannotBeSearchedForEveryEvent() {
+        // At a million a second, six cores sweep two volumes.
+        List<Holdings.Part> parts = LongStream.range(0, 10)
+                .mapToObj(i -> new Holdings.Part(1000 - 100 * i, 99_000_000, (int) Math.max(0, 7 - i)))
+                .toList();
+        assertThat(keepableS(new Holdings(parts, 0, 0, 0))).isEqualTo(599);
+    }
+
+    /** With a generation for each of so many minutes. */
+    private static Holdings store(long pastPerS, int minutes, long presentPerS) {
+        List<Holdings.Part> parts = LongStream.range(0, minutes)
+                .mapToObj(i -> new Holdings.Part(60 * (minutes - i), 60 * pastPerS, 0))
+                .toList();
+        return new Holdings(parts, presentPerS, 0, 0);
+    }
+
+    private static @Nullable Shortage shortage(Holdings store, long rememberS, long freeDiskBytes) {
+        IdentityRoom room = room(1);
+        room.look(new Held(List.of(store), 0, 0), rememberS, freeDiskBytes);
+        return room.remembered().shortage();
+    }
+
+    private static long keepableS(Holdings store) {
+        IdentityRoom room = room(1);
+        room.look(new Held(List.of(store), 0, 0), DAY_S, 500 * GIB);
+        return room.remembered().keepableS();
+    }
+
     private static IdentityRoom room(int nodes) {
-        AtomicLong nowMs = new AtomicLong();
-        IdentityRoom room = new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 12, nodes), nowMs::get);
-        nowMs.set(3_600_000);
-        return room;
+        return new IdentityRoom(new Machine(60 * GIB, 4 * GIB, 12, nodes), () -> 0);
     }
 }

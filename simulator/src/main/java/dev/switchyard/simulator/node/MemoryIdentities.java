@@ -2,7 +2,6 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityStore;
-import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,15 +11,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A quick model of an {@link IdentityStore}, with room of its own. Once a generation may be forgotten, it is found only by its events'
- * times and after a search, as if on disk. It is then forgotten at once or a little later, so replicas differ.
+ * A quick model of an {@link IdentityStore}, with room of its own. A generation that is past {@code lateness} is found only after
+ * a search, as if on disk. It is forgotten at once or a little later, so replicas differ.
  */
 final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     static final List<Integer> LONGER_S = List.of(0, 0, 3, 10, 1000);
 
     private record Print(long high, long low) {}
 
-    private record Generation(long lastIndex, long keepThrough, long earliestS, long latestS, Set<Print> prints) {}
+    private record Generation(long lastIndex, long keepThrough, long latestS, Set<Print> prints) {}
 
     private final World world;
     private final long longerS;
@@ -28,7 +27,6 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     private final Set<Print> claims = new LinkedHashSet<>();
     private Set<Print> open = new HashSet<>();
     private long coveredIndex = -1;
-    private long openEarliestS = Long.MAX_VALUE;
     private long openLatestS = Long.MIN_VALUE;
     private long forgottenThroughS = Long.MIN_VALUE;
     private long served;
@@ -83,24 +81,20 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
                 claims.clear();
             }
             open.add(print);
-            openEarliestS = Math.min(openEarliestS, earliestS);
             openLatestS = Math.max(openLatestS, latestS);
         }
     }
 
     @Override
-    public @Nullable Search find(
-            Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
+    public @Nullable Search find(Fingerprints identities, boolean[] found, @Nullable Search finished) {
         boolean searches = false;
         for (int i = 0; i < identities.size(); i++) {
             Print print = new Print(identities.high(i), identities.low(i));
-            long timeS = Math.floorDiv(timesNanos[i], EventFormat.NANOS_PER_SECOND);
             found[i] = open.contains(print);
             for (Generation each : closed) {
                 boolean inMemory = each.keepThrough >= served;
-                boolean ofItsTimes = !inMemory && each.earliestS <= timeS && timeS <= each.latestS;
-                searches |= ofItsTimes;
-                found[i] |= (inMemory || (ofItsTimes && finished != null)) && each.prints.contains(print);
+                searches |= !inMemory;
+                found[i] |= (inMemory || finished != null) && each.prints.contains(print);
             }
         }
         return searches && finished == null ? () -> {} : null;
@@ -131,10 +125,9 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     public void closeGeneration(long index, long keepThrough, long logTimeS) {
         if (!covers(index)) {
             if (!open.isEmpty()) {
-                closed.add(new Generation(index, keepThrough, openEarliestS, openLatestS, open));
+                closed.add(new Generation(index, keepThrough, openLatestS, open));
             }
             open = new HashSet<>();
-            openEarliestS = Long.MAX_VALUE;
             openLatestS = Long.MIN_VALUE;
             coveredIndex = index;
         }

@@ -36,10 +36,8 @@ final class RealIdentityDisk implements IdentityDisk {
         // Replicas differ in their room, so they forget and leave memory at different times.
         Allowance allowance = new Allowance(
                 settings.latenessS() + machine.world.oneOf(MemoryIdentities.LONGER_S),
-                machine.world.oneOf(List.of(Long.MIN_VALUE, Long.MAX_VALUE)),
-                Long.MIN_VALUE,
-                // One is searched for every event and the rest by time, so that both ways are taken.
-                1);
+                Allowance.FOR_EVER_S,
+                machine.world.oneOf(List.of(0, 3)));
         host = new DiskIdentityStore.Host(
                 settings,
                 () -> allowance,

@@ -24,9 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps 96-bit fingerprints in files, and only short tags in memory: a tag that matches is confirmed on disk. The files
- * are also the cache that spares a restart from replaying the log. As room runs out, the oldest tags leave memory, and
- * are then searched on disk: for every event as far as there is time, and beyond that by an event's time. Later the oldest
- * files are forgotten.
+ * are also the cache that spares a restart from replaying the log. As memory runs out, the oldest tags leave it, and
+ * are then searched on disk for every event.
  */
 public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskIdentityStore.class);
@@ -72,7 +71,6 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final SegmentWriter writer;
     private final Screens screens;
     private final Screening screening;
-    private final SweepDepth depth;
     private final Finder finder;
     private final Forgetting forgetting;
     private final Upkeep upkeep;
@@ -84,11 +82,13 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     /** Stays behind {@link #closedThrough} across empty generations, which have no file. */
     private long openAfterIndex;
 
-    private boolean forgettingDue;
+    /** How many identities its volumes will bring into memory once it has loaded. */
+    private final long loadingEntries;
+
+    private boolean generationEnded;
+    private long appliedRememberS;
     private boolean closed;
     private volatile Holdings holdings;
-    /** How many volumes were unswept when {@link #holdings} was made. */
-    private int unsweptTold;
 
     private DiskIdentityStore(Path folder, Recovered recovered, Host host) {
         this.folder = folder;
@@ -98,15 +98,16 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         writer = new SegmentWriter(folder, host.background, host.syncer);
         screens = new Screens(volumes, tail);
         screening = new Screening(screens, tail);
-        depth = new SweepDepth(volumes);
-        depth.allow(host.allowance.get().sweptVolumes());
-        finder = new Finder(volumes, screens, screening, depth, files, host.nanoTime);
-        forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files, depth);
+        finder = new Finder(volumes, screens, screening, files, host.nanoTime);
+        forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files);
         upkeep = new Upkeep(volumes, screens, writer, host.background, forgetting::retire);
         closedThrough = recovered.coveredThrough();
         openAfterIndex = closedThrough;
         holdings = forgetting.holdings();
-        unsweptTold = depth.unswept();
+        loadingEntries = unloaded.stream()
+                .filter(volume -> !forgetting.staysOnDisk(volume))
+                .mapToLong(Volume::entries)
+                .sum();
     }
 
     /**
@@ -186,7 +187,6 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         if ((tail.openCount() >= SEGMENT_ENTRIES || screens.awaitsSeal()) && identities.size() > 0) {
             seal(null);
         }
-        depth.added(identities.size());
         tail.add(identities.size(), new EventTimes(earliestS, latestS));
         tend();
     }
@@ -200,38 +200,12 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     }
 
     @Override
-    public @Nullable Search find(
-            Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
-        return find(identities, timesNanos, false, found, finished);
-    }
-
-    @Override
-    public @Nullable Search findAtAnyTime(
-            Fingerprints identities, long[] timesNanos, boolean[] found, @Nullable Search finished) {
-        return find(identities, timesNanos, true, found, finished);
-    }
-
-    private @Nullable Search find(
-            Fingerprints identities, long[] timesNanos, boolean anyTime, boolean[] found, @Nullable Search finished) {
+    public @Nullable Search find(Fingerprints identities, boolean[] found, @Nullable Search finished) {
         requireOpen();
         if (!isLoaded()) {
             throw new IllegalStateException("the identities are not loaded yet");
         }
-        Search search = finder.find(identities, timesNanos, anyTime, found, (FileSearch) finished);
-        fitDepth();
-        return search;
-    }
-
-    private void fitDepth() {
-        depth.allow(host.allowance.get().sweptVolumes());
-        if (depth.unswept() != unsweptTold) {
-            tellHoldings();
-        }
-    }
-
-    private void tellHoldings() {
-        holdings = forgetting.holdings();
-        unsweptTold = depth.unswept();
+        return finder.find(identities, found, (FileSearch) finished);
     }
 
     @Override
@@ -252,7 +226,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     @Override
     public void olderReleaseStoppedBy(long logTimeS) {
         forgetting.date(logTimeS);
-        tellHoldings();
+        holdings = forgetting.holdings();
     }
 
     @Override
@@ -276,9 +250,9 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     @Override
     public void forget(long served, long logTimeS) {
         requireOpen();
-        depth.served(served - forgetting.served());
         forgetting.advance(served, logTimeS);
-        forgettingDue = true;
+        generationEnded = true;
+        holdings = forgetting.holdings();
         upkeep.look();
         tend();
     }
@@ -299,12 +273,17 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             LOG.warn("Cannot index the identities in {} yet: {}", folder, e.getMessage());
             upkeep.pause();
         }
-        if (forgettingDue && !upkeep.isBusy()) {
-            forgettingDue = false;
-            forgetting.keepWithin(host.allowance.get());
-            tellHoldings();
+        Allowance allowance = host.allowance.get();
+        // An operator who shortens the span may have senders waiting for the room.
+        if ((generationEnded || allowance.rememberS() != appliedRememberS) && !upkeep.isBusy()) {
+            forgetting.forgetExpired(allowance);
+            if (generationEnded) {
+                forgetting.spill(allowance);
+            }
+            generationEnded = false;
+            appliedRememberS = allowance.rememberS();
+            holdings = forgetting.holdings();
         }
-        fitDepth();
         upkeep.startNext(points, forgetting.served(), host.settings.logs());
     }
 
@@ -399,12 +378,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     /** How many it finds without searching the disk for each event. */
     public long sizeInMemory() {
-        return (isLoaded() ? volumes.entriesInMemory() : forgetting.neededEntriesInMemory()) + tail.openCount();
-    }
-
-    /** How many {@code lateness} needs in memory. */
-    public long neededSize() {
-        return forgetting.neededEntriesInMemory() + tail.openCount();
+        return (isLoaded() ? 0 : loadingEntries) + volumes.entriesInMemory() + tail.openCount();
     }
 
     /** On and off the heap, with a table that is being built, and without the operating system's cache of the files. */

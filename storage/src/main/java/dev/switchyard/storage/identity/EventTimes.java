@@ -8,12 +8,4 @@ record EventTimes(long earliestS, long latestS) {
     EventTimes and(EventTimes other) {
         return new EventTimes(Math.min(earliestS, other.earliestS), Math.max(latestS, other.latestS));
     }
-
-    boolean includes(long timeS) {
-        return earliestS <= timeS && timeS <= latestS;
-    }
-
-    boolean overlaps(EventTimes other) {
-        return earliestS <= other.latestS && other.earliestS <= latestS;
-    }
 }

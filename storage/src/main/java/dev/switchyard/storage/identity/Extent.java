@@ -15,7 +15,7 @@ import java.nio.file.StandardOpenOption;
  * @param segments how many a snapshot has. A cache, which may lose files, promises none.
  * @param forgottenThroughS no forgotten event has a later time
  * @param onDiskThrough the generations up to this log index may have left memory
- * @param rememberedSinceS the identities that were accepted from this log time on are all in memory
+ * @param rememberedSinceS the identities that were accepted from this log time on are all there
  * @param upgradedAtS the log time at which an older release, which stored no times, had stopped
  */
 record Extent(
@@ -87,33 +87,25 @@ record Extent(
 
     /** After the generations up to that one have left memory. */
     Extent leftMemory(Segment.End end) {
-        long sinceS = Math.max(rememberedSinceS, end.closedAtS());
-        return new Extent(
-                forgottenThrough, 0, forgottenThroughS, Math.max(onDiskThrough, end.index()), sinceS, upgradedAtS);
+        long throughIndex = Math.max(onDiskThrough, end.index());
+        return new Extent(forgottenThrough, 0, forgottenThroughS, throughIndex, rememberedSinceS, upgradedAtS);
     }
 
     /** After the generations up to that one, which had no event later than that time, are forgotten. */
     Extent forgot(Segment.End end, long latestS) {
-        Extent left = leftMemory(end);
         return new Extent(
                 end.index(),
                 0,
                 Math.max(forgottenThroughS, latestS),
-                left.onDiskThrough,
-                left.rememberedSinceS,
+                Math.max(onDiskThrough, end.index()),
+                Math.max(rememberedSinceS, end.closedAtS()),
                 upgradedAtS);
     }
 
     /** Takes over what a replica's own folder knows that its snapshot does not. */
     Extent with(Extent cached) {
-        boolean later = cached.rememberedSinceS != UNKNOWN_S && cached.onDiskThrough > onDiskThrough;
-        return new Extent(
-                forgottenThrough,
-                0,
-                forgottenThroughS,
-                later ? cached.onDiskThrough : onDiskThrough,
-                later ? cached.rememberedSinceS : rememberedSinceS,
-                upgradedAtS);
+        long throughIndex = Math.max(onDiskThrough, cached.onDiskThrough);
+        return new Extent(forgottenThrough, 0, forgottenThroughS, throughIndex, rememberedSinceS, upgradedAtS);
     }
 
     /** Without what it says of later log indexes. If those were forgotten, the log must give all of them again. */

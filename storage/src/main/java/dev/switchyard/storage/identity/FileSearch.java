@@ -42,11 +42,6 @@ final class FileSearch implements IdentityLookup.Search {
         System.arraycopy(found, 0, hits, 0, hits.length);
     }
 
-    @Nullable
-    Sweep sweep() {
-        return sweep;
-    }
-
     int size() {
         return reads.size();
     }
@@ -60,7 +55,7 @@ final class FileSearch implements IdentityLookup.Search {
         try (OpenFiles files = new OpenFiles()) {
             read(files);
             if (sweep != null) {
-                sweep.run(hits, files, nanoTime);
+                sweep.run(hits, files);
             }
         } catch (UncheckedIOException e) {
             failure = e;

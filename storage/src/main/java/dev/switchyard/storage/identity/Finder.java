@@ -1,11 +1,9 @@
 package dev.switchyard.storage.identity;
 
 import dev.switchyard.core.partition.Fingerprints;
-import dev.switchyard.protocol.EventFormat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +18,13 @@ final class Finder {
     /** Ten times what a read from the page cache takes. */
     private static final long SLOW_READ_NANOS = 50_000;
     /** So that one pause of the thread is not taken for a slow disk. */
-    static final long LONGEST_COUNTED_NANOS = 1_000_000;
+    private static final long LONGEST_COUNTED_NANOS = 1_000_000;
 
     private static final int AVERAGED_SEARCHES = 32;
 
     private final Volumes volumes;
     private final Screens screens;
     private final Screening screening;
-    private final SweepDepth depth;
     private final OpenFiles files;
     private final LongSupplier nanoTime;
     private final Probes probes = new Probes();
@@ -36,14 +33,7 @@ final class Finder {
 
     private long usualReadNanos;
 
-    Finder(
-            Volumes volumes,
-            Screens screens,
-            Screening screening,
-            SweepDepth depth,
-            OpenFiles files,
-            LongSupplier nanoTime) {
-        this.depth = depth;
+    Finder(Volumes volumes, Screens screens, Screening screening, OpenFiles files, LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
         this.volumes = volumes;
         this.screens = screens;
@@ -51,51 +41,32 @@ final class Finder {
         this.files = files;
     }
 
-    /** @param anyTime whether to sweep every volume. That meets cold files, so it must not set the price of other sweeps. */
     @Nullable
-    FileSearch find(
-            Fingerprints identities,
-            long[] timesNanos,
-            boolean anyTime,
-            boolean[] found,
-            @Nullable FileSearch finished) {
+    FileSearch find(Fingerprints identities, boolean[] found, @Nullable FileSearch finished) {
         Arrays.fill(found, 0, identities.size(), false);
         long searchedSerial = -1;
-        Sweep ran = finished == null ? null : finished.sweep();
-        if (ran != null && !anyTime) {
-            depth.ran(ran);
-        }
         if (finished != null && finished.isComplete(volumes.retirements())) {
             report(finished, found);
             searchedSerial = finished.throughSerial();
         }
         FileSearch search =
                 new FileSearch(identities.size(), volumes.tabledThroughSerial(), volumes.retirements(), nanoTime);
-        List<Volume> old = onDiskFor(identities, timesNanos, found, searchedSerial);
-        List<Volume> swept = after(searchedSerial, anyTime ? volumes.onDisk() : depth.swept());
-        boolean onDisk = !old.isEmpty() || !swept.isEmpty();
+        List<Volume> swept = after(searchedSerial, volumes.onDisk());
+        boolean onDisk = !swept.isEmpty();
         places = places.length < identities.size() ? new int[2 * identities.size()] : places;
         boolean slow = usualReadNanos > SLOW_READ_NANOS && searchedSerial < 0;
         int suspects = screening.screen(identities, found, !onDisk && !slow, places);
         probe(identities, suspects, found, searchedSerial, search);
-        int fromMemory = search.size();
-        for (Volume volume : old) {
-            for (int i = 0; i < identities.size(); i++) {
-                if (mayHold(volume, timesNanos[i], found[i])) {
-                    search.add(volume, identities, i);
-                }
-            }
-        }
-        if (!swept.isEmpty()) {
+        if (onDisk) {
             search.add(new Sweep(swept, identities), found);
         }
-        boolean many =
-                searchedSerial < 0 && fromMemory > Math.max(PROMPT_READS, identities.size() / EVENTS_PER_PROMPT_READ);
+        boolean many = searchedSerial < 0
+                && search.size() > Math.max(PROMPT_READS, identities.size() / EVENTS_PER_PROMPT_READ);
         if (slow && !onDisk && search.size() == 0) {
-            return find(identities, timesNanos, anyTime, found, search);
+            return find(identities, found, search);
         } else if (slow || many || onDisk) {
             // A search stands alone, so one that a volume has outrun by leaving memory starts again.
-            return searchedSerial < 0 ? search : find(identities, timesNanos, anyTime, found, null);
+            return searchedSerial < 0 ? search : find(identities, found, null);
         }
         if (search.size() > 0) {
             search.read(files);
@@ -140,36 +111,5 @@ final class Finder {
                 : swept.stream()
                         .filter(volume -> volume.last().serial() > searchedSerial)
                         .toList();
-    }
-
-    /** The volumes on disk that must be searched by time. Oldest first, since most events are accepted just after their time. */
-    private List<Volume> onDiskFor(Fingerprints identities, long[] timesNanos, boolean[] found, long searchedSerial) {
-        if (volumes.onDisk().isEmpty()) {
-            return List.of();
-        }
-        long earliest = Long.MAX_VALUE;
-        long latest = Long.MIN_VALUE;
-        for (int i = 0; i < identities.size(); i++) {
-            earliest = Math.min(earliest, timesNanos[i]);
-            latest = Math.max(latest, timesNanos[i]);
-        }
-        EventTimes asked = new EventTimes(seconds(earliest), seconds(latest));
-        if (!volumes.timesOnDisk().overlaps(asked)) {
-            return List.of();
-        }
-        return volumes.onDisk().stream()
-                .filter(volume ->
-                        volume.times().overlaps(asked) && volume.last().serial() > searchedSerial)
-                .filter(volume ->
-                        IntStream.range(0, identities.size()).anyMatch(i -> mayHold(volume, timesNanos[i], found[i])))
-                .toList();
-    }
-
-    private static boolean mayHold(Volume volume, long timeNanos, boolean found) {
-        return !found && volume.times().includes(seconds(timeNanos));
-    }
-
-    private static long seconds(long nanos) {
-        return Math.floorDiv(nanos, EventFormat.NANOS_PER_SECOND);
     }
 }

@@ -5,14 +5,23 @@ import java.util.List;
 /**
  * What one store holds, as of its last generation.
  *
- * @param spare what {@code lateness} does not need, oldest first
- * @param rememberedSinceS an identity that was accepted from this log time on is found whatever its time; 0 if all are
+ * @param parts oldest first
+ * @param eventsPerS how fast its last few generations came
+ * @param rememberedSinceS it has every identity that was accepted from this log time on; 0 if it has forgotten none
  * @param forgottenThroughS no forgotten event has a later time
- * @param threadsPerVolume what it would take, as a leader, to search one volume on disk for every event
  */
-public record Holdings(List<Spare> spare, long rememberedSinceS, long forgottenThroughS, double threadsPerVolume) {
-    public static final Holdings NONE = new Holdings(List.of(), 0, Long.MIN_VALUE, 0);
+public record Holdings(List<Part> parts, double eventsPerS, long rememberedSinceS, long forgottenThroughS) {
+    public static final Holdings NONE = new Holdings(List.of(), 0, 0, Long.MIN_VALUE);
 
-    /** What an {@link Allowance} frees once it reaches that log time. */
-    public record Spare(long closedAtS, long memoryBytes, long diskBytes) {}
+    /**
+     * Identities that are forgotten together.
+     *
+     * @param ageS they go once this passes the span to remember. Outages do not count.
+     * @param depth 0 in memory, 1 in the newest volume on disk, 2 in the one before it, and so on
+     */
+    public record Part(long ageS, long identities, int depth) {}
+
+    public int volumesOnDisk() {
+        return parts.isEmpty() ? 0 : parts.get(0).depth();
+    }
 }

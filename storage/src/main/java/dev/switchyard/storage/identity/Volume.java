@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A run of segments with one table of tags, which is built at once and never changes. While the table is in memory it is
- * searched for every event, and after that the volume is searched on disk: by a {@link Sweep}, or only for events of its times.
+ * searched for every event, and after that the volume is searched on disk, by a {@link Sweep}.
  */
 final class Volume implements Haystack, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Volume.class);
@@ -28,7 +28,6 @@ final class Volume implements Haystack, AutoCloseable {
     /** Null if it has a single segment, which is its own index on disk. */
     private final @Nullable TagFile file;
 
-    private EventTimes times = EventTimes.NONE;
     private long entries;
     private long afterIndex;
 
@@ -93,10 +92,6 @@ final class Volume implements Haystack, AutoCloseable {
         return afterIndex;
     }
 
-    EventTimes times() {
-        return times;
-    }
-
     @Nullable
     TagTable table() {
         return table;
@@ -149,7 +144,6 @@ final class Volume implements Haystack, AutoCloseable {
                 .min()
                 .orElse(-1);
         entries = Segment.entries(segments);
-        times = segments.stream().map(Segment::times).reduce(EventTimes.NONE, EventTimes::and);
     }
 
     long memoryBytes() {

@@ -18,7 +18,6 @@ final class Volumes implements AutoCloseable {
     private List<Volume> tabled = List.of();
     private List<Volume> onDisk = List.of();
     private TagTable[] tables = new TagTable[0];
-    private EventTimes timesOnDisk = EventTimes.NONE;
     private long entries;
     private long entriesInMemory;
     private long memoryBytes;
@@ -35,7 +34,6 @@ final class Volumes implements AutoCloseable {
         tabled = all.stream().filter(volume -> volume.table() != null).toList();
         onDisk = all.stream().filter(volume -> !volume.isInMemory()).toList();
         tables = tabled.stream().map(Volume::table).toArray(TagTable[]::new);
-        timesOnDisk = onDisk.stream().map(Volume::times).reduce(EventTimes.NONE, EventTimes::and);
         entries = all.stream().mapToLong(Volume::entries).sum();
         entriesInMemory = inMemory().mapToLong(Volume::entries).sum();
         memoryBytes = inMemory().mapToLong(Volume::memoryBytes).sum();
@@ -61,10 +59,6 @@ final class Volumes implements AutoCloseable {
 
     List<Volume> onDisk() {
         return onDisk;
-    }
-
-    EventTimes timesOnDisk() {
-        return timesOnDisk;
     }
 
     Stream<Segment> segments() {

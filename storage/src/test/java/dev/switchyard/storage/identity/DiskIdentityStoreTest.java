@@ -124,7 +124,7 @@ class DiskIdentityStoreTest {
                 files.writeTo(draft);
                 assertThatThrownBy(() -> checkAll(draft)).hasMessageContaining("checksum");
             }
-            assertThatThrownBy(() -> Model.count(store, model.log.get(1).ids(), 0))
+            assertThatThrownBy(() -> Model.count(store, model.log.get(1).ids()))
                     .hasMessageContaining("checksum")
                     .isInstanceOfSatisfying(DamagedFileException.class, store::discard);
         }
@@ -174,7 +174,7 @@ class DiskIdentityStoreTest {
         try (DiskIdentityStore store = open(null, -1)) {
             Files.move(file, away);
             Files.createSymbolicLink(file, file);
-            assertThatThrownBy(() -> Model.count(store, model.log.get(1).ids(), 0))
+            assertThatThrownBy(() -> Model.count(store, model.log.get(1).ids()))
                     .isInstanceOf(UncheckedIOException.class)
                     .isNotInstanceOf(DamagedFileException.class);
         }
@@ -363,7 +363,7 @@ class DiskIdentityStoreTest {
                 }
                 Model.apply(entry, store);
                 Model.Entry earlier = model.log.get(Math.max(0, step - random.nextInt(12)));
-                assertThat(Model.count(store, earlier.ids(), 0))
+                assertThat(Model.count(store, earlier.ids()))
                         .isEqualTo(earlier.ids().size());
             }
             model.check(store);
@@ -406,12 +406,12 @@ class DiskIdentityStoreTest {
                 sample.add(batch.high(entry), batch.low(entry));
                 store.add(batch, 0, 0);
             }
-            assertThat(Model.count(Model.find(store, sample, 0))).isEqualTo(700);
+            assertThat(Model.count(Model.find(store, sample))).isEqualTo(700);
             store.closeGeneration(0, 5, 0);
         }
         assertThat(Folders.list(root.resolve("cache"), Segment.FILE_PREFIX)).hasSize(2);
         try (DiskIdentityStore store = open(null, -1)) {
-            assertThat(Model.count(Model.find(store, sample, 0))).isEqualTo(700);
+            assertThat(Model.count(Model.find(store, sample))).isEqualTo(700);
         }
     }
 
@@ -464,7 +464,7 @@ class DiskIdentityStoreTest {
     private static long claim(DiskIdentityStore store, Fingerprints identities) {
         boolean[] wanted = new boolean[identities.size()];
         Arrays.fill(wanted, true);
-        boolean[] found = Model.find(store, identities, 0);
+        boolean[] found = Model.find(store, identities);
         store.claim(identities, wanted, found);
         return Model.count(found);
     }

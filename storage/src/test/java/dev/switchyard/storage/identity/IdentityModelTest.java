@@ -59,9 +59,8 @@ class IdentityModelTest {
     }
 
     private static Allowance anyAllowance(long nowS, SplittableRandom random) {
-        int swept = List.of(0, 1, 3, Integer.MAX_VALUE).get((int) (nowS % 4));
-        return new Allowance(
-                random.nextInt(300), nowS - random.nextInt(60), nowS - random.nextInt(300), swept, nowS % 3 == 0);
+        int spillUpTo = List.of(0, 1, 3, Integer.MAX_VALUE).get((int) (nowS % 4));
+        return new Allowance(random.nextInt(300), nowS + random.nextInt(60), spillUpTo);
     }
 
     private DiskIdentityStore open(int replica) throws IOException {

@@ -86,7 +86,7 @@ class LeadingModelTest {
             }
         }
         Fingerprints asked = Model.fingerprints(run);
-        boolean[] found = Model.find(store, asked, 0);
+        boolean[] found = Model.find(store, asked);
         store.claim(asked, wanted, found);
         assertThat(found).isEqualTo(expected);
         claimed.add(accepted);

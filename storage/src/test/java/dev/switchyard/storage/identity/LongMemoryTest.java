@@ -28,7 +28,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LongMemoryTest {
-    private static final long NEW_TIME_S = 1_000_000;
     /** So many generations in memory have too many tables. */
     private static final int UNTIL_MERGED = 25;
 
@@ -39,17 +38,16 @@ class LongMemoryTest {
     private Allowance allowance = Allowance.UNLIMITED;
 
     @Test
-    void withRoomAnIdentityIsFoundWhateverItsTimeUntilRememberHasPassed() throws IOException {
-        allowance = new Allowance(50, Long.MIN_VALUE, Long.MIN_VALUE, 0);
+    void anIdentityIsFoundUntilRememberHasPassed() throws IOException {
+        allowance = new Allowance(50, Allowance.FOR_EVER_S, 0);
         try (DiskIdentityStore store = open("a", null, -1)) {
             Model.Entry first = fill(store, 1, 100);
             fill(store, 50, 100);
-            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(100);
+            assertThat(Model.count(store, first.ids())).isEqualTo(100);
             assertThat(store.forgottenThroughS()).isEqualTo(Long.MIN_VALUE);
-            assertThat(store.neededSize()).isEqualTo(600);
 
             fill(store, 1, 100);
-            assertThat(Model.count(store, first.ids(), first.timeS())).isZero();
+            assertThat(Model.count(store, first.ids())).isZero();
             assertThat(store.forgottenThroughS()).isEqualTo(first.timeS());
             assertThat(store.holdings().rememberedSinceS()).isEqualTo(first.served());
         }
@@ -57,7 +55,7 @@ class LongMemoryTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void whatHasLeftMemoryIsFoundByItsTimeAlsoAfterARestartAndFromASnapshot(boolean merged) throws IOException {
+    void whatHasLeftMemoryIsFoundAlsoAfterARestartAndFromASnapshot(boolean merged) throws IOException {
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         Model.Entry first;
         Model.Entry last;
@@ -66,7 +64,8 @@ class LongMemoryTest {
             fill(store, merged ? UNTIL_MERGED : 0, 5000);
             allowance = Model.ALL_ON_DISK;
             last = fill(store, 60, 5000);
-            assertThat(Folders.list(root.resolve("a"), TagFile.FILE_PREFIX)).hasSize(merged ? 1 : 0);
+            assertThat(Folders.list(root.resolve("a"), TagFile.FILE_PREFIX).isEmpty())
+                    .isNotEqualTo(merged);
             assertOnDiskOnly(store, first);
             try (IdentitySnapshot files = store.snapshot(last.index())) {
                 files.writeTo(snapshot);
@@ -81,78 +80,52 @@ class LongMemoryTest {
     }
 
     @Test
-    void whatHasLeftMemoryIsFoundWithANewTimeAlsoAfterARestart() throws IOException {
-        Model.Entry first;
+    void onlySoManyVolumesLeaveMemoryAndAStartCountsTheOthersBeforeItHasLoadedThem() throws IOException {
+        allowance = new Allowance(Allowance.FOR_EVER_S, Allowance.FOR_EVER_S, 16);
         try (DiskIdentityStore store = open("a", null, -1)) {
-            first = fill(store, 1, 5000);
-            fill(store, UNTIL_MERGED, 5000);
-            allowance = sweeping(Integer.MAX_VALUE);
-            fill(store, 60, 5000);
-            assertThat(store.sizeInMemory()).isLessThan(store.size() / 3);
-            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(5000);
+            fill(store, 19, 1024);
+            assertThat(store.sizeInMemory()).isEqualTo(3 * 1024);
+            assertThat(store.holdings().volumesOnDisk()).isEqualTo(16);
         }
-        try (DiskIdentityStore store = open("a", null, -1)) {
-            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(5000);
-            assertThat(store.holdings().rememberedSinceS()).isZero();
-            model.check(store);
-        }
-    }
-
-    @Test
-    void itSaysFromWhenANewTimeIsCaughtAndGoesFurtherBackOnceThereIsTime() throws IOException {
-        allowance = sweeping(2);
-        try (DiskIdentityStore store = open("a", null, -1)) {
-            fill(store, 12, 100);
-            assertThat(store.holdings().rememberedSinceS()).isEqualTo(4);
-            assertThat(Model.count(store, model.log.get(4).ids(), NEW_TIME_S)).isEqualTo(100);
-            assertThat(Model.count(store, model.log.get(3).ids(), NEW_TIME_S)).isZero();
-
-            allowance = sweeping(6);
-            fill(store, 1, 0);
-            fill(store, 1, 0);
-            assertThat(store.holdings().rememberedSinceS()).isEqualTo(2);
-            model.check(store);
-        }
-    }
-
-    @Test
-    void aSweepOfASlowDiskGoesAsFarAsWasPromisedAndRaisesThePriceOfTheNext() throws IOException {
-        AtomicLong clock = new AtomicLong();
-        allowance = sweeping(Integer.MAX_VALUE);
-        var host = Model.host(() -> allowance, Runnable::run, () -> clock.addAndGet(50_000_000));
-        try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
-            Model.Entry first = fill(store, 1, 1024);
-            fill(store, 15, 1024);
-            double threads = store.holdings().threadsPerVolume();
-            assertThat(store.holdings().rememberedSinceS()).isZero();
-            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(1024);
-
-            fill(store, 1, 1024);
-            assertThat(store.holdings().threadsPerVolume()).isGreaterThan(4 * threads);
-        }
-    }
-
-    @Test
-    void withNoMemoryForThemIdentitiesThatLatenessNeedsAreFoundOnDiskHoweverSlowAlsoAfterARestart() throws IOException {
-        AtomicLong clock = new AtomicLong();
-        allowance = new Allowance(0, Long.MAX_VALUE, Long.MAX_VALUE, 0, true);
-        var host = Model.host(() -> allowance, Runnable::run, () -> clock.addAndGet(60_000_000));
-        Model.Entry first;
-        try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
-            first = model.append(1024, true, 100);
-            Model.apply(first, store);
-            for (int i = 1; i < 19; i++) {
-                Model.apply(model.append(1024, true, 100), store);
-            }
-            assertThat(store.neededSize()).as("beyond 16 volumes").isEqualTo(3 * 1024);
-            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(1024);
-        }
-        allowance = Model.LATENESS_ONLY;
-        try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
-            assertThat(store.neededSize()).isEqualTo(3 * 1024);
+        allowance = Allowance.UNLIMITED;
+        try (DiskIdentityStore store =
+                DiskIdentityStore.open(root.resolve("a"), null, -1, Model.host(() -> allowance, Runnable::run))) {
+            assertThat(store.sizeInMemory()).isEqualTo(3 * 1024);
             store.load(Runnable::run);
             assertThat(store.sizeInMemory()).isEqualTo(3 * 1024);
-            assertThat(Model.count(store, first.ids(), NEW_TIME_S)).isEqualTo(1024);
+            assertThat(store.holdings().rememberedSinceS()).isZero();
+            model.check(store);
+        }
+    }
+
+    @Test
+    void aShorterSpanFreesRoomBeforeTheNextGeneration() throws IOException {
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 20, 100);
+            allowance = Model.LATENESS_ONLY;
+            Model.apply(model.append(0, false, 5), store);
+            assertThat(store.size()).isEqualTo(600);
+        }
+    }
+
+    @Test
+    void aNodeThatHearsNothingFromControlForgetsNoMoreSinceTheSpanMayHaveBeenRaised() throws IOException {
+        allowance = new Allowance(0, 10, 0);
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 10, 100);
+            long size = store.size();
+            fill(store, 20, 100);
+            assertThat(store.size()).isEqualTo(size + 2000);
+        }
+    }
+
+    @Test
+    void itTellsItsPresentRateAndHowOldItsIdentitiesAre() throws IOException {
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 10, 1000);
+            fill(store, (int) (4 * Model.SETTINGS.flushS()), 100);
+            assertThat(store.holdings().eventsPerS()).isEqualTo(100);
+            assertThat(store.holdings().parts().get(0)).isEqualTo(new Holdings.Part(model.log.size() - 1, 1000, 0));
         }
     }
 
@@ -176,9 +149,9 @@ class LongMemoryTest {
             Model.apply(other, store);
         }
         try (DiskIdentityStore store = open("a", null, -1)) {
-            assertThat(Model.count(store, other.ids(), other.timeS())).isEqualTo(100);
-            assertThat(Model.count(store, kept.ids(), kept.timeS())).isEqualTo(100);
-            assertThat(Model.count(store, lost.ids(), lost.timeS())).isZero();
+            assertThat(Model.count(store, other.ids())).isEqualTo(100);
+            assertThat(Model.count(store, kept.ids())).isEqualTo(100);
+            assertThat(Model.count(store, lost.ids())).isZero();
         }
     }
 
@@ -201,13 +174,13 @@ class LongMemoryTest {
                 lastIndex + 1, new Model(77).append(100, true, 5).ids(), 10, 10, true, 16);
         try (DiskIdentityStore store = openCut(snapshot, lastIndex)) {
             Model.apply(other, store);
-            assertThat(Model.count(store, other.ids(), other.timeS())).isEqualTo(100);
+            assertThat(Model.count(store, other.ids())).isEqualTo(100);
         }
         for (String replica : List.of("a", "a", "b", "b")) {
             try (DiskIdentityStore store = open(replica, snapshot, lastIndex)) {
                 Model.apply(other, store);
-                assertThat(Model.count(store, other.ids(), other.timeS())).isEqualTo(100);
-                assertThat(Model.count(store, kept.ids(), kept.timeS())).isEqualTo(10);
+                assertThat(Model.count(store, other.ids())).isEqualTo(100);
+                assertThat(Model.count(store, kept.ids())).isEqualTo(10);
                 assertThat(store.covers(other.index() + 1)).isFalse();
             }
         }
@@ -215,8 +188,8 @@ class LongMemoryTest {
             writeSnapshot(store, other.index(), next);
         }
         try (DiskIdentityStore store = open("c", next, other.index())) {
-            assertThat(Model.count(store, other.ids(), other.timeS())).isEqualTo(100);
-            assertThat(Model.count(store, kept.ids(), kept.timeS())).isEqualTo(10);
+            assertThat(Model.count(store, other.ids())).isEqualTo(100);
+            assertThat(Model.count(store, kept.ids())).isEqualTo(10);
         }
     }
 
@@ -248,7 +221,7 @@ class LongMemoryTest {
             writeSnapshot(store, lastIndex, snapshot);
         }
         try (DiskIdentityStore store = openCut(snapshot, lastIndex)) {
-            int found = Model.count(store, lost.ids(), lost.timeS());
+            int found = Model.count(store, lost.ids());
             assertThatThrownBy(() -> assertThat(found).isZero()).isInstanceOf(AssertionError.class);
         }
     }
@@ -274,7 +247,7 @@ class LongMemoryTest {
         }
         try (DiskIdentityStore store = openCut(snapshot, lastIndex)) {
             for (Model.Entry entry : model.log) {
-                assertThat(Model.count(store, entry.ids(), entry.timeS()))
+                assertThat(Model.count(store, entry.ids()))
                         .isEqualTo(entry.index() <= lastIndex ? entry.ids().size() : 0);
             }
         }
@@ -313,10 +286,6 @@ class LongMemoryTest {
         return store;
     }
 
-    private static Allowance sweeping(int volumes) {
-        return new Allowance(Allowance.FOR_EVER_S, Long.MAX_VALUE, Long.MIN_VALUE, volumes);
-    }
-
     @Test
     void aFlippedBitInATableOnDiskIsThrownAndThenItsSegmentsAreSearchedWithoutIt() throws IOException {
         Model.Entry first;
@@ -330,7 +299,7 @@ class LongMemoryTest {
             byte[] bytes = Files.readAllBytes(oldest);
             bytes[bytes.length / 2] ^= 1;
             Files.write(oldest, bytes);
-            assertThatThrownBy(() -> Model.count(store, first.ids(), first.timeS()))
+            assertThatThrownBy(() -> Model.count(store, first.ids()))
                     .hasMessageContaining("checksum")
                     .isInstanceOfSatisfying(DamagedFileException.class, store::discard);
         }
@@ -340,9 +309,7 @@ class LongMemoryTest {
     }
 
     private void assertOnDiskOnly(DiskIdentityStore store, Model.Entry old) {
-        model.replay(-1, store); // Only the log tells a store that has started what lateness still needs.
-        assertThat(Model.count(store, old.ids(), old.timeS())).isEqualTo(5000);
-        assertThat(Model.count(store, old.ids(), NEW_TIME_S)).isZero();
+        assertThat(Model.count(store, old.ids())).isEqualTo(5000);
         assertThat(store.sizeInMemory()).isLessThan(store.size() / 3);
         assertThat(store.forgottenThroughS()).isEqualTo(Long.MIN_VALUE);
         model.check(store);
@@ -350,7 +317,7 @@ class LongMemoryTest {
 
     @Test
     void noAllowanceTakesWhatLatenessNeeds() throws IOException {
-        allowance = new Allowance(0, Long.MAX_VALUE, Long.MAX_VALUE, 0);
+        allowance = Model.LATENESS_ONLY;
         try (DiskIdentityStore store = open("a", null, -1)) {
             fill(store, 40, 5000);
             assertThat(store.sizeInMemory()).isEqualTo(30_000);
@@ -360,13 +327,13 @@ class LongMemoryTest {
 
     @Test
     void oldOrManyReadsAreLeftToAnotherThreadAndAFewRecentOnesAreNot() throws IOException {
-        allowance = Model.ALL_ON_DISK;
         try (DiskIdentityStore store = open("a", null, -1)) {
-            Model.Entry old = fill(store, 1, 5000);
-            Model.Entry recent = fill(store, 60, 5000);
-            assertThat(search(store, old.ids().subList(0, 1), old.timeS())).isNotNull();
-            assertThat(search(store, recent.ids(), NEW_TIME_S)).isNotNull();
-            assertThat(search(store, recent.ids().subList(0, 3), NEW_TIME_S)).isNull();
+            Model.Entry recent = fill(store, 2, 5000);
+            assertThat(search(store, recent.ids())).isNotNull();
+            assertThat(search(store, recent.ids().subList(0, 3))).isNull();
+            allowance = Model.ALL_ON_DISK;
+            fill(store, 1, 5000);
+            assertThat(search(store, recent.ids().subList(0, 3))).isNotNull();
         }
     }
 
@@ -378,15 +345,15 @@ class LongMemoryTest {
         try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
             List<Model.Id> one = fill(store, 1, 1).ids();
             for (int i = 0; i < 10; i++) {
-                assertThat(Model.count(store, one, NEW_TIME_S)).isOne();
+                assertThat(Model.count(store, one)).isOne();
             }
-            assertThat(search(store, one, NEW_TIME_S)).isNotNull();
+            assertThat(search(store, one)).isNotNull();
 
             readNanos.set(5_000);
             for (int i = 0; i < 100; i++) {
-                assertThat(Model.count(store, one, NEW_TIME_S)).isOne();
+                assertThat(Model.count(store, one)).isOne();
             }
-            assertThat(search(store, one, NEW_TIME_S)).isNull();
+            assertThat(search(store, one)).isNull();
         }
     }
 
@@ -401,9 +368,8 @@ class LongMemoryTest {
                 Fingerprints asked =
                         Model.fingerprints(Stream.concat(old.ids().stream().limit(50), late.stream())
                                 .toList());
-                long[] times = Model.times(100, old.timeS());
                 boolean[] found = new boolean[100];
-                IdentityLookup.Search search = store.find(asked, times, found, null);
+                IdentityLookup.Search search = store.find(asked, found, null);
 
                 store.add(Model.fingerprints(late), old.timeS(), old.timeS());
                 for (int i = 0; i < generations; i++) {
@@ -411,7 +377,7 @@ class LongMemoryTest {
                 }
                 while (search != null) {
                     search.run();
-                    search = store.find(asked, times, found, search);
+                    search = store.find(asked, found, search);
                 }
                 assertThat(Model.count(found)).isEqualTo(100);
             }
@@ -427,15 +393,14 @@ class LongMemoryTest {
             background.remove().run();
             ids.addAll(fill(store, 1, 100).ids());
             Fingerprints asked = Model.fingerprints(ids);
-            long[] times = Model.times(200, NEW_TIME_S);
             boolean[] found = new boolean[200];
-            IdentityLookup.Search search = Objects.requireNonNull(store.find(asked, times, found, null));
+            IdentityLookup.Search search = Objects.requireNonNull(store.find(asked, found, null));
 
             background.remove().run();
             fill(store, 1, 100);
             search.run();
 
-            assertThat(store.find(asked, times, found, search)).isNull();
+            assertThat(store.find(asked, found, search)).isNull();
             assertThat(Model.count(found)).isEqualTo(200);
         }
     }
@@ -486,7 +451,7 @@ class LongMemoryTest {
             assertThat(store.forgottenThroughS()).isEqualTo(Long.MAX_VALUE);
             store.olderReleaseStoppedBy(100);
             store.olderReleaseStoppedBy(200);
-            assertThat(Model.count(store, ids, NEW_TIME_S)).isEqualTo(600);
+            assertThat(Model.count(store, ids)).isEqualTo(600);
         }
         allowance = Model.ALL_ON_DISK;
         try (DiskIdentityStore store = open("a", null, -1)) {
@@ -495,12 +460,12 @@ class LongMemoryTest {
             store.forget(1001, 1001);
             assertThat(store.forgottenThroughS()).isEqualTo(95);
             assertThat(store.sizeInMemory()).isZero();
-            assertThat(Model.count(store, ids, 99)).isEqualTo(600);
+            assertThat(Model.count(store, ids)).isEqualTo(600);
         }
     }
 
-    private static IdentityLookup.@Nullable Search search(DiskIdentityStore store, List<Model.Id> ids, long timeS) {
-        return store.find(Model.fingerprints(ids), Model.times(ids.size(), timeS), new boolean[ids.size()], null);
+    private static IdentityLookup.@Nullable Search search(DiskIdentityStore store, List<Model.Id> ids) {
+        return store.find(Model.fingerprints(ids), new boolean[ids.size()], null);
     }
 
     private DiskIdentityStore open(String name, @Nullable Path snapshot, long index) throws IOException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityLookup;
 import dev.switchyard.core.partition.IdentityStore;
-import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,10 +18,8 @@ import java.util.stream.Stream;
 /** A partition's log, and what a store that replays it must and must not answer. Log time is the count of generations. */
 final class Model {
     static final Settings SETTINGS = Settings.of(List.of(60L), 5, 7000, 2, 1);
-    static final Allowance LATENESS_ONLY = new Allowance(0, Long.MIN_VALUE, Long.MIN_VALUE, 0);
-    static final Allowance ALL_ON_DISK = new Allowance(Allowance.FOR_EVER_S, Long.MAX_VALUE, Long.MIN_VALUE, 0);
-
-    private static final long OTHER_TIME_S = 1_000_000;
+    static final Allowance LATENESS_ONLY = new Allowance(0, Allowance.FOR_EVER_S, 0);
+    static final Allowance ALL_ON_DISK = new Allowance(Allowance.FOR_EVER_S, Allowance.FOR_EVER_S, Integer.MAX_VALUE);
 
     record Id(long high, long low) {}
 
@@ -88,25 +85,22 @@ final class Model {
         log.stream().filter(entry -> entry.index() > afterIndex).forEach(entry -> apply(entry, store));
     }
 
-    /** Asks for a sample of every entry's identities, with their times and with others, and for near misses. */
+    /** Asks for a sample of every entry's identities, and for near misses. */
     void check(DiskIdentityStore store) {
         long keepThrough = Long.MAX_VALUE;
         for (int i = log.size() - 1; i >= 0; i--) {
             Entry entry = log.get(i);
             keepThrough = entry.closes() ? entry.keepThrough() : keepThrough;
             List<Id> asked = sample(entry.ids());
-            if (keepThrough >= served || entry.loggedAtS() >= store.holdings().rememberedSinceS()) {
-                assertThat(count(store, asked, OTHER_TIME_S))
-                        .as("whatever its time")
-                        .isEqualTo(asked.size());
-            }
-            if (entry.timeS() > store.forgottenThroughS()) {
-                assertThat(count(store, asked, entry.timeS())).as("by time").isEqualTo(asked.size());
+            if (keepThrough >= served
+                    || entry.loggedAtS() >= store.holdings().rememberedSinceS()
+                    || entry.timeS() > store.forgottenThroughS()) {
+                assertThat(count(store, asked)).isEqualTo(asked.size());
             }
             List<Id> near = asked.stream()
                     .map(id -> random.nextBoolean() ? new Id(id.high ^ 1L << 31, id.low) : new Id(id.high, id.low ^ 1))
                     .toList();
-            assertThat(count(store, near, entry.timeS())).as("never sent").isZero();
+            assertThat(count(store, near)).as("never sent").isZero();
         }
     }
 
@@ -119,26 +113,17 @@ final class Model {
     }
 
     /** How many are found, as a leader asks. */
-    static int count(IdentityLookup store, List<Id> ids, long timeS) {
-        return count(find(store, fingerprints(ids), timeS));
+    static int count(IdentityLookup store, List<Id> ids) {
+        return count(find(store, fingerprints(ids)));
     }
 
-    static boolean[] find(IdentityLookup store, Fingerprints asked, long timeS) {
+    static boolean[] find(IdentityLookup store, Fingerprints asked) {
         boolean[] found = new boolean[asked.size()];
         Arrays.fill(found, true);
-        long[] timesNanos = times(asked.size(), timeS);
-        for (var search = store.find(asked, timesNanos, found, null);
-                search != null;
-                search = store.find(asked, timesNanos, found, search)) {
+        for (var search = store.find(asked, found, null); search != null; search = store.find(asked, found, search)) {
             search.run();
         }
         return found;
-    }
-
-    static long[] times(int count, long timeS) {
-        long[] timesNanos = new long[count];
-        Arrays.fill(timesNanos, timeS * EventFormat.NANOS_PER_SECOND);
-        return timesNanos;
     }
 
     static int count(boolean[] found) {

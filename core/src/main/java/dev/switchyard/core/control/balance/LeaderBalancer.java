@@ -53,7 +53,6 @@ public final class LeaderBalancer {
     private final Roster roster;
     private final NodeReports census;
     private final LoadHistory history;
-    private final Recall recall;
     private final long nowMs;
     private final Workload workload;
     private final Leaders leaders;
@@ -76,17 +75,15 @@ public final class LeaderBalancer {
             Roster roster,
             NodeReports census,
             LoadHistory history,
-            Recall recall,
             boolean patching,
             long nowMs) {
         this.roster = roster;
         this.census = census;
         this.history = history;
-        this.recall = recall;
         this.nowMs = nowMs;
         Map<GroupId, NodeReports.Lead> leads = census.leaders(nowMs);
         workload = new Workload(roster, census, history, leads, nowMs);
-        leaders = new Leaders(roster, census, leads, workload, this::keepsIdentitiesOrMust, nowMs);
+        leaders = new Leaders(roster, census, leads, workload, nowMs);
         calm = !patching && isCalm(settings, logTimeS);
         failingOver = census.failingOver(roster, leads, FAILOVER_MS, nowMs);
         step = Math.max(1, (int) workload.logsPerNode() / 2);
@@ -107,7 +104,6 @@ public final class LeaderBalancer {
     /** By the node that leads now. */
     public Map<String, List<ReplicaInstruction>> plan() {
         leaders.nodes().forEach(this::force);
-        leaders.nodes().forEach(node -> give(node, smallStep(), () -> toLongerRecall(node)));
         leaders.nodes().stream()
                 .sorted(Comparator.comparingDouble(node -> -busyShare(node)))
                 .forEach(this::relieve);
@@ -139,25 +135,6 @@ public final class LeaderBalancer {
 
     private boolean mustLeave(String node) {
         return roster.draining(node) || census.diskLow(node, nowMs);
-    }
-
-    /** A leader that has forgotten an identity counts its resend again, though a follower would have known it. */
-    private List<Handover> toLongerRecall(String from) {
-        return leaders.groupsOf(from).stream()
-                .filter(group -> calm && group.isPartition())
-                .flatMap(group -> leaders.handovers(group, from).stream())
-                .filter(next -> recall.isFarShorter(from, next.to()) && isReady(next.to()))
-                .filter(next -> busyShareAfter(next) <= BUSY_CPU - NOISE_CPU)
-                .sorted(Comparator.comparingInt(next -> leaders.count(next.to())))
-                .limit(1)
-                .toList();
-    }
-
-    /** Only the need to take events at all outweighs what a log remembers. */
-    private boolean keepsIdentitiesOrMust(Handover next) {
-        return !(next.group().isPartition() && recall.isFarShorter(next.to(), next.from()))
-                || mustLeave(next.from())
-                || busyShare(next.from()) >= BUSY_CPU;
     }
 
     private void relieve(String node) {

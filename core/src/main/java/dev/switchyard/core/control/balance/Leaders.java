@@ -33,19 +33,11 @@ final class Leaders {
     private final Roster roster;
     private final NodeReports census;
     private final Workload workload;
-    private final Predicate<Handover> allowed;
     private final long nowMs;
     private final Map<String, List<GroupId>> movable = new TreeMap<>();
     private final Map<String, Double> counts = new HashMap<>();
 
-    Leaders(
-            Roster roster,
-            NodeReports census,
-            Map<GroupId, NodeReports.Lead> leaders,
-            Workload workload,
-            Predicate<Handover> allowed,
-            long nowMs) {
-        this.allowed = allowed;
+    Leaders(Roster roster, NodeReports census, Map<GroupId, NodeReports.Lead> leaders, Workload workload, long nowMs) {
         this.roster = roster;
         this.census = census;
         this.workload = workload;
@@ -86,7 +78,6 @@ final class Leaders {
                 .filter(node -> !node.equals(from) && census.current(group, node, nowMs))
                 .filter(node -> ReplicaBalancer.takesWork(roster, census, node, nowMs))
                 .map(node -> new Handover(group, from, node))
-                .filter(allowed)
                 .toList();
     }
 

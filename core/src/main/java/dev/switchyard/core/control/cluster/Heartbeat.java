@@ -57,12 +57,23 @@ public record Heartbeat(
     /**
      * How far back all of its replicas know identities; 0 where they have lost none.
      *
-     * @param sinceS those accepted from this log time on are found whatever their time
+     * @param sinceS those accepted from this log time on are all there
      * @param certainSinceS none of an event with this time or a later one is forgotten
+     * @param shortage null if its room for them suffices at the present rate
+     * @param keepableS the longest span for which it has room, with a margin
      */
-    public record Remembered(long sinceS, long certainSinceS) {
-        public static final Remembered ALL = new Remembered(0, 0);
+    public record Remembered(
+            long sinceS, long certainSinceS, @Nullable Shortage shortage, long keepableS) {
+        public static final Remembered ALL = new Remembered(0, 0, null, Long.MAX_VALUE);
     }
+
+    /**
+     * When a node's room for identities runs out.
+     *
+     * @param inS 0 if it has, and new events are refused
+     * @param ofDisk or else of memory
+     */
+    public record Shortage(long inS, boolean ofDisk) {}
 
     /**
      * @param low whether its partitions refuse events for lack of room

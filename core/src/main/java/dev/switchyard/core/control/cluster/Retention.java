@@ -13,9 +13,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logS how long accepted events stay in the partition logs, for audits, after no worker needs them
  * @param windowsS by window size, how long a window is kept after it seals; a size that is absent is kept for ever
- * @param rememberS how long an identity is remembered as room allows; never less than {@code lateness}
+ * @param rememberS how long an identity is remembered; never less than {@code lateness}
+ * @param rememberSetBy who chose that
  */
-public record Retention(long logS, Map<Long, Long> windowsS, long rememberS) {
+public record Retention(long logS, Map<Long, Long> windowsS, long rememberS, SetBy rememberSetBy) {
+    public enum SetBy {
+        @JsonProperty("operator")
+        OPERATOR,
+        /** Up to 0.4 the span was kept only as room allowed. Control has yet to fit it to the nodes. */
+        @JsonProperty("older_release")
+        OLDER_RELEASE,
+        /** The nodes could not have kept what the older release was set to. */
+        @JsonProperty("upgrade")
+        UPGRADE
+    }
+
     private static final long DEFAULT_REMEMBER_S = 86_400;
     private static final long DEFAULT_SMALL_WINDOWS_S = 35 * 86_400;
 
@@ -23,13 +35,22 @@ public record Retention(long logS, Map<Long, Long> windowsS, long rememberS) {
         this(logS, windowsS, DEFAULT_REMEMBER_S);
     }
 
-    /** Releases before 0.3 stored no {@code remember_s}. */
+    public Retention(long logS, Map<Long, Long> windowsS, long rememberS) {
+        this(logS, windowsS, rememberS, SetBy.OPERATOR);
+    }
+
+    /** Releases before 0.3 stored no {@code remember_s}, and those before 0.5 no {@code remember_set_by}. */
     @JsonCreator
     static Retention read(
             @JsonProperty("log_s") long logS,
             @JsonProperty("windows_s") Map<Long, Long> windowsS,
-            @JsonProperty("remember_s") @Nullable Long rememberS) {
-        return new Retention(logS, windowsS, Objects.requireNonNullElse(rememberS, DEFAULT_REMEMBER_S));
+            @JsonProperty("remember_s") @Nullable Long rememberS,
+            @JsonProperty("remember_set_by") @Nullable SetBy rememberSetBy) {
+        return new Retention(
+                logS,
+                windowsS,
+                Objects.requireNonNullElse(rememberS, DEFAULT_REMEMBER_S),
+                Objects.requireNonNullElse(rememberSetBy, SetBy.OLDER_RELEASE));
     }
 
     /** Keeps hours and the largest size for ever, and the log until the largest window can be audited when sealed. */

@@ -13,7 +13,6 @@ import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.balance.LeaderBalancer;
 import dev.switchyard.core.control.balance.LoadHistory;
 import dev.switchyard.core.control.balance.LogSplitter;
-import dev.switchyard.core.control.balance.Recall;
 import dev.switchyard.core.control.balance.ReplicaBalancer;
 import dev.switchyard.core.control.balance.ReplicaInstruction;
 import dev.switchyard.core.control.clock.ClockNews;
@@ -72,6 +71,7 @@ public final class ControlLeader {
     private final BuildWatch builds;
     private final PlanDriver driver;
     private final RepairDriver repairs;
+    private final RememberFitter fitter;
     private final CommandDesk desk;
     private final Change.Barrier barrier;
     private final Map<String, Member> joining = new TreeMap<>();
@@ -102,6 +102,7 @@ public final class ControlLeader {
         builds = new BuildWatch(state, census);
         driver = new PlanDriver(state, census);
         repairs = new RepairDriver(state, builds);
+        fitter = new RememberFitter(state, census);
         desk = new CommandDesk(state, census, builds, log, this::prepare, this::isRecomputing);
         lookAtMs = balanceAtMs = errandsEndMs = nowMs;
     }
@@ -119,6 +120,7 @@ public final class ControlLeader {
             lookAtMs = nowMs + LOOK_EVERY_MS;
             builds.verdicts(nowMs).forEach(this::propose);
             builds.fences(nowMs).forEach(this::propose);
+            fitter.next(nowMs).ifPresent(this::propose);
             Optional<Change> planned = driver.next(recentLedger(), recentTraffic(), nowMs);
             repairs.next(recentLedger(), nowMs).or(() -> planned).ifPresent(this::propose);
             desk.poll(nowMs);
@@ -318,21 +320,8 @@ public final class ControlLeader {
     }
 
     private void handOver() {
-        long firstTickS = state.timeline.runs().isEmpty()
-                ? 0
-                : state.timeline.runs().get(0).firstS();
-        long wantedSinceS =
-                Math.max(firstTickS, state.timeS() - state.config.retention().rememberS());
-        Recall recall = new Recall(census, wantedSinceS, state.timeS(), nowMs);
         Map<String, List<ReplicaInstruction>> planned = new LeaderBalancer(
-                        charter.settings(),
-                        state.timeS(),
-                        state.roster,
-                        census,
-                        history,
-                        recall,
-                        desk.awaitsPatch(),
-                        nowMs)
+                        charter.settings(), state.timeS(), state.roster, census, history, desk.awaitsPatch(), nowMs)
                 .plan();
         if (nowMs >= errandsEndMs) {
             errands.clear();
@@ -392,6 +381,8 @@ public final class ControlLeader {
             objection = remove.node() + " is running and would join again; stop it first";
         } else if (request.command() instanceof Command.ConfirmTime confirmed) {
             objection = clock.objection(confirmed.time(), nowMs);
+        } else if (request.command() instanceof Command.SetRetention retention) {
+            objection = fitter.objection(retention);
         }
         LedgerSummary seen = dependsOnLedger(request.command()) ? recentLedger() : null;
         String rebuilt = rebuiltBy(request.command());

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings what an operator must see to, such as clocks that have jumped
  * @param rememberedSince an identity that was accepted from this log time on is a duplicate whatever its time
  * @param certainSince a too-late event with this time or a later one has never counted; null if that holds for any time
+ * @param roomRunsOutAt when a node's room for identities runs out at the present rate, or now if it has; null if none does
  * @param ramp the last ramp, also when it has ended
  * @param guards those that have unsealed windows, also after their plans have ended
  * @param ledgerFull why workers are held back, if they are
@@ -38,6 +39,7 @@ public record Status(
         Retention retention,
         Instant rememberedSince,
         @Nullable Instant certainSince,
+        @Nullable Instant roomRunsOutAt,
         List<Version> versions,
         @Nullable Ramp ramp,
         List<Guard> guards,

@@ -91,6 +91,7 @@ public record StatusReport(
                 config.retention(),
                 Words.time(Math.max(firstTickS(), latestOfNodes(Heartbeat.Remembered::sinceS))),
                 certainSinceS == 0 ? null : Words.time(certainSinceS),
+                identityWarnings().roomRunsOutAt(),
                 config.versions().stream()
                         .filter(version -> version.stage() != JobVersion.Stage.LOADING)
                         .map(this::version)
@@ -121,6 +122,14 @@ public record StatusReport(
                 .reduce(0, Math::max);
     }
 
+    private IdentityWarnings identityWarnings() {
+        return new IdentityWarnings(config.retention(), beats(), timeline.timeS());
+    }
+
+    private List<Heartbeat> beats() {
+        return census.allUp(nowMs).stream().map(NodeReports.Heard::beat).toList();
+    }
+
     private List<String> warnings(List<Status.Node> nodes, List<Status.Group> groups, List<String> copying) {
         List<String> warnings = new ArrayList<>();
         if (clockTrouble != null) {
@@ -132,8 +141,8 @@ public record StatusReport(
                     .forEach(idle ->
                             warnings.add(idle.version() + " does not run on " + node.name() + ": " + idle.cause()));
         }
-        warnings.addAll(ReplicaWarnings.of(
-                census.allUp(nowMs).stream().map(NodeReports.Heard::beat).toList()));
+        warnings.addAll(identityWarnings().all());
+        warnings.addAll(ReplicaWarnings.of(beats()));
         CertificateWarning.of(nodes, Instant.ofEpochMilli(nowMs + clockOffsetMs))
                 .ifPresent(warnings::add);
         List<Status.Group> homeless =

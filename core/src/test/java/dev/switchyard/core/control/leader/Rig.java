@@ -67,7 +67,7 @@ final class Rig {
     final Set<String> lowDisks = new HashSet<>();
     final Map<String, Heartbeat.Memory> memories = new HashMap<>();
     final Map<String, Heartbeat.Strain> strains = new HashMap<>();
-    final Map<String, Long> forgottenThroughS = new HashMap<>();
+    final Map<String, Heartbeat.Remembered> remembered = new HashMap<>();
     final Map<String, Long> diskBytes = new HashMap<>();
     final Map<GroupId, Long> replicaBytes = new HashMap<>();
     final List<ReplicaInstruction> handovers = new ArrayList<>();
@@ -290,7 +290,7 @@ final class Rig {
                                 workers(name),
                                 disk(name),
                                 memories.getOrDefault(name, Heartbeat.Memory.SPARE),
-                                new Heartbeat.Remembered(0, forgottenThroughS.getOrDefault(name, -1L) + 1),
+                                remembered.getOrDefault(name, Heartbeat.Remembered.ALL),
                                 strain(name),
                                 warmingUp.contains(name),
                                 List.of(),

@@ -1,0 +1,52 @@
+package dev.switchyard.core.control.leader;
+
+import dev.switchyard.core.control.Words;
+import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.protocol.Durations;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What {@code status} says of the room for identities. */
+record IdentityWarnings(Retention retention, List<Heartbeat> beats, long logTimeS) {
+    private record NodeShortage(String node, Heartbeat.Shortage shortage) {}
+
+    /** When the first node's room runs out, at the present rate; null if none does. */
+    @Nullable
+    Instant roomRunsOutAt() {
+        return first().map(first -> Words.time(logTimeS + first.shortage.inS())).orElse(null);
+    }
+
+    List<String> all() {
+        List<String> warnings = new ArrayList<>();
+        first().map(this::describe).ifPresent(warnings::add);
+        if (retention.rememberSetBy() == Retention.SetBy.UPGRADE) {
+            warnings.add("The upgrade shortened --remember to " + Durations.format(retention.rememberS())
+                    + ", which is what the nodes could really keep. A later resend with a new time counts again."
+                    + " Confirm or change it with `switchyard retention --remember TIME`.");
+        }
+        return warnings;
+    }
+
+    private Optional<NodeShortage> first() {
+        return beats.stream()
+                .flatMap(beat -> Stream.ofNullable(beat.remembered().shortage())
+                        .map(shortage -> new NodeShortage(beat.member().name(), shortage)))
+                .min(Comparator.comparingLong(each -> each.shortage.inS()));
+    }
+
+    private String describe(NodeShortage first) {
+        String room = first.shortage.ofDisk() ? "disk" : "memory";
+        String trouble = first.shortage.inS() == 0
+                ? "%s has no %s for more identities, so new events get 429.".formatted(first.node, room)
+                : "At the present rate, %s runs out of %s for identities at about %s, and new events then get 429."
+                        .formatted(first.node, room, roomRunsOutAt());
+        return trouble + " Add nodes, or remember them for less than " + Durations.format(retention.rememberS())
+                + " with `switchyard retention --remember TIME`.";
+    }
+}

@@ -1,0 +1,69 @@
+package dev.switchyard.core.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command.SetRetention;
+import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.cluster.Heartbeat.Remembered;
+import dev.switchyard.core.control.cluster.Heartbeat.Shortage;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.protocol.Json;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RememberTest {
+    private static final long DAY_S = 86_400;
+
+    private final Rig rig = new Rig();
+
+    @Test
+    void statusSaysWhenTheFirstNodesRoomRunsOutAndNamesBothRemedies() {
+        assertThat(rig.status().roomRunsOutAt()).isNull();
+        rig.remembered.put("n0", new Remembered(0, 0, new Shortage(7200, true), 600));
+        rig.remembered.put("n1", new Remembered(0, 0, new Shortage(3600, false), 600));
+        rig.run(10);
+
+        Status status = rig.status();
+        assertThat(status.roomRunsOutAt()).isEqualTo(status.logTime().plusSeconds(3600));
+        assertThat(status.warnings())
+                .singleElement()
+                .asString()
+                .contains("n1 runs out of memory", "Add nodes", "retention --remember");
+        assertThat(status.retention().rememberS())
+                .as("only an operator shortens it")
+                .isEqualTo(DAY_S);
+    }
+
+    @Test
+    void anUpgradeShortensTheSpanOnceToWhatEveryNodeCanKeepAndSaysSoUntilAnOperatorSetsIt() throws IOException {
+        rig.remembered.put("n1", new Remembered(0, 0, null, 7230));
+        upgrade();
+        assertThat(rig.execute(new SetRetention(null, Map.of(), 3 * DAY_S)).succeeded())
+                .isFalse();
+        rig.run(10);
+        rig.remembered.put("n1", new Remembered(0, 0, null, 600));
+        rig.run(10);
+        assertThat(rig.status().retention().rememberS()).isEqualTo(7200);
+        assertThat(rig.status().warnings()).singleElement().asString().contains("shortened --remember to 2h");
+
+        assertThat(rig.execute(new SetRetention(null, Map.of(), 7200L)).succeeded())
+                .isTrue();
+        assertThat(rig.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void anUpgradeWithRoomKeepsTheSpan() throws IOException {
+        upgrade();
+        rig.run(10);
+        assertThat(rig.status().retention()).isEqualTo(new Retention(600, Map.of(), DAY_S));
+        assertThat(rig.status().warnings()).isEmpty();
+    }
+
+    private void upgrade() throws IOException {
+        Retention stored =
+                Json.MAPPER.readValue("{\"log_s\": 600, \"windows_s\": {}, \"remember_s\": 86400}", Retention.class);
+        Config old = rig.state.config;
+        rig.state.config = new Config(old.revision(), old.versions(), old.ramp(), stored, old.tokens(), old.lateUses());
+    }
+}
