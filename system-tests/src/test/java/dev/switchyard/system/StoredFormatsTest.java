@@ -3,47 +3,36 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens what each release wrote, with {@code scripts/make-format-fixture}. If this fails, change the code, not the files. */
+/** Opens what each release wrote, with {@code scripts/make-format-fixture}. */
 @ParameterizedClass
-@ValueSource(strings = {"release-0.1", "release-0.2", "release-0.3"})
+@ValueSource(strings = {"release-0.1", "release-0.2", "release-0.3", "release-0.4"})
 class StoredFormatsTest {
     private static final int TENANTS = 8;
 
-    /** The folder's nodes know each other by fixed ports, so two builds on one machine take turns. */
-    private static final Path PORTS_LOCK = Path.of(System.getProperty("java.io.tmpdir"), "switchyard-fixture.lock");
-
-    private final Path files;
+    private final Fixture fixture;
     private final JsonNode expected;
 
     StoredFormatsTest(String release) throws IOException {
-        files = Path.of("src/test/resources", release);
-        expected = Json.MAPPER.readTree(files.resolve("expected.json").toFile());
+        fixture = Fixture.of(release);
+        expected = fixture.expected();
     }
 
     @Test
-    void aDataFolderKeepsItsTotalsOwnersAndIdentities() throws IOException {
-        try (FileChannel turns = FileChannel.open(PORTS_LOCK, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                FileLock unused = turns.lock();
-                TestCluster cluster = TestCluster.small().startFrom(files.resolve("cluster.tar.gz"))) {
+    void aDataFolderKeepsItsTotalsOwnersAndIdentities() throws Throwable {
+        fixture.withItsCluster(cluster -> {
             HttpUser user = new HttpUser(cluster.api());
             assertThat(user.send(expected.get("remembered").valueStream().toList()))
                     .hasSize(2 * TENANTS)
                     .containsOnly("duplicate");
-            assertSealedAsRecorded(user);
+            fixture.assertSealedAsRecorded(cluster);
             expected.get("unsealed").forEachEntry((path, batches) -> assertCounted(user, path, batches.asInt()));
             if (expected.has("audited")) {
                 String[] window = expected.get("audited").asText().split("/", -1);
@@ -54,30 +43,16 @@ class StoredFormatsTest {
                     .as("release 0.1 refuses it from now on")
                     .content()
                     .startsWith("format 2 ");
-        }
+        });
     }
 
     @Test
     void aBackupIsRestored() throws IOException {
         try (TestCluster cluster = TestCluster.awaitingRestore(Settings.of(List.of(5L, 20L), 45, 300, 2, 1))
                 .start()) {
-            cluster.done("restore", files.resolve("history.backup"));
-            assertSealedAsRecorded(new HttpUser(cluster.api()));
+            cluster.done("restore", fixture.backup());
+            fixture.assertSealedAsRecorded(cluster);
         }
-    }
-
-    /** A later release may add fields to a reply. */
-    private void assertSealedAsRecorded(HttpUser user) {
-        assertThat(expected.get("sealed")).isNotEmpty();
-        expected.get("sealed").forEachEntry((path, recorded) -> {
-            JsonNode reply = user.get(path);
-            (recorded.findValue("without_value") == null ? reply.findParents("without_value") : List.<JsonNode>of())
-                    .forEach(row -> assertThat(
-                                    ((ObjectNode) row).remove("without_value").asInt())
-                            .isZero());
-            recorded.forEachEntry((field, value) ->
-                    assertThat(reply.get(field)).as("%s of %s", field, path).isEqualTo(value));
-        });
     }
 
     /** Each batch had one event of 1.25 for each tenant. The jar of v2 halves that, and adds it to a second meter. */
