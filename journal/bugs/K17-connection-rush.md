@@ -36,5 +36,5 @@ The machine was busy.
 So handshakes are not the whole cause. A thread admits requests for 300 ms of a turn, and must still read and decrypt the body of each that it refuses. The more senders there are, the less of a turn is useful.
 The workaround is fewer connections.
 
-**Test.** `BacklogTest.aThreadWith3000SendersSpendsMostOfItsTimeOnRequestsThatItTakes` is expected to fail, and its control has 80 senders. It runs the real rule on a fake clock, with assumed costs for a body. So it would
-not notice a fix that leaves refused bodies unread. `rush` would.
+**Test.** `RefusedBodiesTest.aSenderIsRefusedBeforeItsBodyIsRead` is expected to fail: on a real port, the 429 comes only after the body's last byte. That is the cause, not the
+collapse, which only `rush` shows. An earlier test ran the rule on a fake clock with assumed costs for a body, so it measured its own arithmetic, and would not have noticed a fix.

@@ -1,7 +1,6 @@
 package dev.switchyard.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -10,8 +9,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
-    private static final long STEP_NS = 1_000_000;
-
     private final Backlog backlog = new Backlog();
     private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
 
@@ -36,33 +33,6 @@ class BacklogTest {
                                 .headers()
                                 .get("Retry-After")))
                 .containsExactly("1", "3", "10");
-    }
-
-    /** Expected to fail: see the README's known issues. */
-    @Test
-    void aThreadWith3000SendersSpendsMostOfItsTimeOnRequestsThatItTakes() {
-        double share = shareOfATurnNotSpentOnRefusals(3000);
-        assertThatThrownBy(() -> assertThat(share).isGreaterThan(0.5)).isInstanceOf(AssertionError.class);
-    }
-
-    @Test
-    void aThreadWith80SendersSpendsMostOfItsTimeOnRequestsThatItTakes() {
-        assertThat(shareOfATurnNotSpentOnRefusals(80)).isGreaterThan(0.5);
-    }
-
-    /** Each body takes a millisecond to read and decrypt, even if it is refused, and another to decode. */
-    private double shareOfATurnNotSpentOnRefusals(int senders) {
-        long nowNs = 0;
-        long refusingNs = 0;
-        for (int sender = 0; sender < senders; sender++) {
-            if (backlog.admits(endOfTurn::add, nowNs)) {
-                nowNs += 2 * STEP_NS;
-            } else {
-                nowNs += STEP_NS;
-                refusingNs += STEP_NS;
-            }
-        }
-        return 1 - (double) refusingNs / nowNs;
     }
 
     private long admitted(int requests, long nowNs) {
