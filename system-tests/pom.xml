@@ -8,6 +8,10 @@
   </parent>
   <artifactId>switchyard-system-tests</artifactId>
   <description>Tests on real processes.</description>
+  <properties>
+    <!-- One class at a time for each 8 cores. -->
+    <forks>0.125C</forks>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.switchyard</groupId>
@@ -56,8 +60,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One class at a time for each 8 cores. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${forks}</forkCount>
         </configuration>
       </plugin>
     </plugins>
