@@ -52,7 +52,6 @@ import dev.switchyard.storage.DiskRowFiles;
 import dev.switchyard.transport.ConnectionLimit;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.NodeTls;
-import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
 import dev.switchyard.transport.RpcServer;
 import dev.switchyard.transport.TaskLoop;
@@ -114,7 +113,7 @@ public final class Node implements AutoCloseable {
         Readers readers = keep(Readers.start("reads", Math.min(4, CORES + 1)));
 
         String secret = config.charter().peerSecret();
-        Rpc rpc = keep(new RpcClient(peerNetwork.loops(), secret, tls == null ? null : tls.mutualClient()));
+        RpcClient rpc = keep(new RpcClient(peerNetwork.loops(), secret, tls == null ? null : tls.mutualClient()));
         RpcServer peerPort = keep(new RpcServer(
                 peerNetwork.loops(), matches(secret), MAX_PEER_REQUEST_BYTES, tls == null ? null : tls.mutualServer()));
         LeaderCaller caller = keep(new LeaderCaller(rpc, config));
@@ -141,6 +140,8 @@ public final class Node implements AutoCloseable {
                 tls == null ? null : tls.expires());
         ControlPlane control =
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
+        rpc.requireVersion(control::knownVersion);
+        peerPort.requireVersion(control::knownVersion);
         CommitSender sender = keep(new CommitSender(ledger, failures));
         Partitions partitions = keep(new Partitions(
                 config.data().resolve("identities"),
@@ -211,6 +212,7 @@ public final class Node implements AutoCloseable {
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         refusals.complete(ingest.refusals());
+        clientPort.requireVersion(control::knownVersion);
         ingest.serve(clientPort, peerPort);
         host.onLeaderChange(ingest::leaderChanged);
 

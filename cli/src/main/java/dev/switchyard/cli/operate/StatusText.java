@@ -24,9 +24,10 @@ final class StatusText {
         Status.Ramp ramp = status.ramp();
         return headline(status.logTime().toString(), status.epoch(), status.caughtUp())
                 + (status.epoch() == 0 ? "" : identities(status))
-                + "Release %s. Windows %s, lateness %s, grace %s, %s.\n\n"
+                + "Release %s, cluster version %d. Windows %s, lateness %s, grace %s, %s.\n\n"
                         .formatted(
                                 status.release(),
+                                status.clusterVersion(),
                                 settings.windowsS().stream()
                                         .map(Durations::format)
                                         .collect(Collectors.joining(",")),
@@ -121,7 +122,7 @@ final class StatusText {
     }
 
     private static String nodes(Status status) {
-        Table table = new Table("NODE", "STATE", "ADDRESS", "ZONE", "REPLICAS", "LEADERS", "CLOCK");
+        Table table = new Table("NODE", "STATE", "ADDRESS", "ZONE", "RELEASE", "REPLICAS", "LEADERS", "CLOCK");
         for (Status.Node node : status.nodes()) {
             Long offsetMs = node.clockOffsetMs();
             table.row(
@@ -133,6 +134,7 @@ final class StatusText {
                             + (node.slow() ? ", slow" : ""),
                     node.host() + ":" + node.port(),
                     node.zone(),
+                    node.release(),
                     node.replicas(),
                     node.leaders(),
                     offsetMs == null ? null : String.format(Locale.ROOT, "%+d ms", offsetMs));

@@ -8,6 +8,7 @@ import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
@@ -85,7 +86,8 @@ final class LocalReplicas {
                 clock.witnessedMs(),
                 clock.isSynchronized(),
                 now.certificateExpires(),
-                process);
+                process,
+                Release.THIS);
     }
 
     /** Creates the founding replicas that are missing, unless the cluster knows that this node has run before. */

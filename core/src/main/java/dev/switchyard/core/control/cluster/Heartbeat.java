@@ -3,6 +3,7 @@ package dev.switchyard.core.control.cluster;
 import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.protocol.ReplicaStatus;
 import java.time.Instant;
 import java.util.List;
@@ -41,7 +42,8 @@ public record Heartbeat(
         @Nullable Long witnessedMs,
         boolean clockSynchronized,
         @Nullable Instant certificateExpires,
-        long process) {
+        long process,
+        Release release) {
     /** A move copies a whole log, so few run into a node at once. */
     public static final int MOVES_INTO_A_NODE = 2;
 
@@ -135,6 +137,7 @@ public record Heartbeat(
                 witnessedMs,
                 true,
                 null,
-                0);
+                0,
+                Release.THIS);
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reply of {@code GET /v1/status}.
  *
+ * @param release that of the node that made this status
  * @param revision rises with every command, and tells control what the sender of the next one has seen
  * @param caughtUp whether every replica is current, so that it is safe to restart a node
  * @param degraded why this status may be old or partial, such as control having no leader; null if it is neither
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public record Status(
         String clusterId,
         String release,
+        int clusterVersion,
+        UpgradeProgress upgrade,
         Instant logTime,
         long epoch,
         long revision,
@@ -136,6 +139,7 @@ public record Status(
             double busyShare) {}
 
     /**
+     * @param release null while it is down
      * @param clockOffsetMs from the cluster's clock; null while the node is down
      * @param cpu the busy share of its cores, 0 to 1; null while it is down
      * @param diskFreeBytes null while it is down
@@ -150,6 +154,7 @@ public record Status(
             String host,
             int port,
             @Nullable String zone,
+            @Nullable String release,
             boolean up,
             boolean draining,
             @Nullable Long clockOffsetMs,

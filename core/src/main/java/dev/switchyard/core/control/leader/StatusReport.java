@@ -81,6 +81,8 @@ public record StatusReport(
         return new Status(
                 charter.clusterId(),
                 Release.NUMBER,
+                timeline.routing().clusterVersion(),
+                UpgradeProgress.of(timeline.routing().clusterVersion(), roster, census, nowMs),
                 Words.time(timeline.timeS()),
                 timeline.routing().newestNumber(),
                 config.revision(),
@@ -332,6 +334,7 @@ public record StatusReport(
                     member.host(),
                     member.port(),
                     member.zone(),
+                    heard == null ? null : heard.beat().release().number(),
                     heard != null,
                     roster.draining(name),
                     heard == null ? null : heard.clockOffsetMs() - clockOffsetMs,

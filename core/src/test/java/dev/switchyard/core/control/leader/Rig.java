@@ -34,6 +34,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -82,6 +83,7 @@ final class Rig {
     /** By node, a group that invited it and gave the move up. */
     final Map<String, GroupId> strays = new HashMap<>();
 
+    final Map<String, Release> releases = new HashMap<>();
     final Set<String> down = new HashSet<>();
     final Map<String, Long> skewMs = new HashMap<>();
     /** A machine that restarts loses its own. */
@@ -299,7 +301,8 @@ final class Rig {
                                 witness.timeMs(nowMs),
                                 !unsynchronized.contains(name),
                                 certificates.get(name),
-                                0),
+                                0,
+                                releases.getOrDefault(name, Release.THIS)),
                         nowMs);
                 for (ReplicaInstruction errand : leader.takeErrands(name)) {
                     if (errand.handOverTo() != null) {
