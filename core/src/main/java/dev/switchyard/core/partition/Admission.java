@@ -7,6 +7,7 @@ import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.partition.IdentityLookup.Search;
 import dev.switchyard.core.rows.RowFloods;
 import dev.switchyard.core.timeline.Advance;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
@@ -31,6 +32,9 @@ final class Admission {
     private static final String TOO_MANY_NAMES = "this tenant is past " + LongNames.LIMIT + "; send it again later";
     private static final String TOO_MANY_ROWS = "this tenant is past " + RowFloods.LIMIT + "; send it again later";
 
+    private static final String CLOSED =
+            "this cluster is closed for a planned move; keep the event, and send it to the new one";
+
     private final Settings settings;
     private final int partition;
     private Partitioner partitioner;
@@ -45,6 +49,7 @@ final class Admission {
     private final BackfillWriter backfill;
     private int parkedBytes;
     private long latestNanos;
+    private boolean closed;
 
     // The run being judged.
     private ScannedRun run;
@@ -111,6 +116,9 @@ final class Admission {
         if (!findValid()) {
             return Verdicts.split(partitioner.logs());
         }
+        if (closed) {
+            return judgeClosed(logTimeS);
+        }
         long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
         parking.beginRun();
         byte[] codes = judgeTimes(logTimeS, realTimeMs, unopened);
@@ -122,6 +130,26 @@ final class Admission {
         keepAccepted(codes, unopened);
         return new Verdicts(
                 Verdicts.Outcome.JUDGED, logTimeS, codes, anyHeldBack ? explainHeldBack(codes) : parking.turnedAway());
+    }
+
+    /** Takes the newest epoch of the log, which holds for all events after it. */
+    void follow(Epoch epoch) {
+        partitioner = partitioner.withLogs(epoch.logCount(settings));
+        closed = epoch.closed();
+    }
+
+    /** Senders keep an event that is unknown. One that was refused as too late would go on a list that no backup holds. */
+    private Verdicts judgeClosed(long logTimeS) {
+        byte[] codes = new byte[run.count()];
+        Map<Integer, String> details = new HashMap<>();
+        for (int i = 0; i < codes.length; i++) {
+            Verdict verdict = !valid[i] ? Verdict.INVALID : remembered[i] ? Verdict.DUPLICATE : Verdict.UNKNOWN;
+            codes[i] = verdict.code();
+            if (verdict == Verdict.UNKNOWN) {
+                details.put(i, CLOSED);
+            }
+        }
+        return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes, details);
     }
 
     /** The run's details, with those of events that wait for their names. */
@@ -284,7 +312,7 @@ final class Admission {
         long latestS = latestNanos / EventFormat.NANOS_PER_SECOND + 1;
         if (advance != null) {
             parking.release(advance.lastS());
-            advance.epochs().forEach(epoch -> partitioner = partitioner.withLogs(epoch.logCount(settings)));
+            advance.epochs().forEach(this::follow);
         }
         parked.clear();
         parkedBytes = 0;

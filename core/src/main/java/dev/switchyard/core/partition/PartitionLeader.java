@@ -268,6 +268,7 @@ public final class PartitionLeader {
                 timeS = applied.timeS();
                 epoch = applied.routing().newestNumber();
                 admission = admissions.get();
+                applied.routing().epochs().forEach(admission::follow);
             }
         } else if (entry instanceof Batch batch && batch.barrier() == barrier && admission != null) {
             if (valid) {

@@ -118,7 +118,7 @@ class AdmissionTest {
     private final PartitionState hinted =
             new PartitionState(SETTINGS, new IdentityKey(0, 0), atHinted, Checkpoint.START);
     private final Unapplied unapplied = new Unapplied();
-    private final PartitionLeader leader = state.lead(0, unapplied, 0);
+    private PartitionLeader leader = state.lead(0, unapplied, 0);
     private final Timeline timeline = Timeline.EMPTY
             .withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS)
             .withTick(NOW_S);
@@ -191,6 +191,28 @@ class AdmissionTest {
                         Verdict.TOO_EARLY,
                         Verdict.TOO_LATE,
                         Verdict.TOO_EARLY);
+    }
+
+    @Test
+    void aClosedLogTakesNothingNewUnderAnyLeaderUntilItIsOpenAgain() {
+        long now = EventFormat.nanos(NOW_S, 0);
+        judge(at(now));
+        Bytes resentNewAndLate = at(now, now + 1, EventFormat.nanos(NOW_S - 9000, 0));
+        Timeline closed = timeline.withClosed(true, SETTINGS).withTick(NOW_S + 1);
+        settle(closed);
+
+        Verdicts first = judge(resentNewAndLate);
+        leader = state.lead(0, unapplied, 1000);
+        settle(closed);
+        for (Verdicts verdicts : List.of(first, judge(resentNewAndLate))) {
+            assertThat(IntStream.range(0, 3).mapToObj(verdicts::get))
+                    .containsExactly(Verdict.DUPLICATE, Verdict.UNKNOWN, Verdict.UNKNOWN);
+            assertThat(verdicts.details().get(1)).contains("closed");
+        }
+        assertThat(atFollower.all).hasSize(1);
+
+        settle(closed.withClosed(false, SETTINGS).withTick(NOW_S + 2));
+        assertThat(judge(resentNewAndLate).get(1)).isEqualTo(Verdict.ACCEPTED);
     }
 
     @Test
