@@ -10,4 +10,4 @@
 
 **Left.** Only the node on duty knows whether a mend has failed, so the route goes by time. A mend that ends later than that, as after a late seal, can still be dropped.
 
-**Test.** `RestateBoundsTest.abandoningABackupsCorrectionGivesTheClustersOwnMendTenMinutes`. `aMendThatIsTenMinutesLateIsStillAbandonedWithTheBackups` is expected to fail.
+[A later fix](R4-abandon-gives-up-too-much.md) replaced this one and its tests.

@@ -6,6 +6,4 @@
 
 **Cause.** `Recount.withoutOutdated` drops the backup's whole series if any part was restated, and the mend's `max` replaces. It came with the fix of [a worse bug](N-restated-peak-returns-after-restore.md), which made periods wrong.
 
-**Open.** No fix was tried. One would put the parts' adjusted state in place of the dropped rows, on both sides of the difference. It must choose among parts of several sizes, and a mistake would reach periods.
-
-**Test.** `RecountTest.aMendStillLosesABackupsRightPeakIfAnotherPartWasRestated` is expected to fail.
+**Fix.** It stayed open in 0.4, and is [fixed now](R3-restored-peak.md).
