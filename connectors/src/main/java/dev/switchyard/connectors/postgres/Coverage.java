@@ -26,7 +26,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
     /** A wider --window cannot bring these back, but would bring their adjustments. */
     private static final String MISS_PRUNED = MISS.formatted("'-infinity'::timestamptz", "least(kept_from, expired)");
 
-    /** A window that was held up can be unsealed behind {@code sealed_before}. */
+    /** Sinks up to 0.4 moved {@code sealed_before} past windows that were held up. */
     private static final String MISS_UNSEALED = MISS.formatted("""
             greatest(earliest, least(sealed_before, (
                 SELECT min(window_start) FROM windows WHERE window_s = sizes.window_s AND NOT sealed AND window_start >= (
@@ -53,7 +53,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
      */
     void noteIncomplete(History history) {
         schema.requireOwned();
-        sql.update("DELETE FROM missed WHERE reason = 'incomplete'");
+        sql.update("DELETE FROM missed WHERE reason IN ('incomplete', 'unsealed')");
         for (long sizeS : settings.windowsS()) {
             if (schema.selection().has(sizeS)) {
                 new Inheritance(history, settings).incomplete(sizeS).forEach(span -> missUncopied(sizeS, span));
@@ -77,7 +77,9 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                 if (expiredS != null) {
                     noteExpired(sizeS, expiredS, new Inheritance(after, settings));
                 }
-                long sealedS = before.newest().timeS() - Math.max(settings.latenessS(), settings.graceS());
+                // A stuck job or a recompute keeps a window from sealing when it is due.
+                long sealedS = Math.min(before.newest().timeS(), before.newest().sealedThroughS())
+                        - Math.max(settings.latenessS(), settings.graceS());
                 sql.update(
                         "UPDATE sizes SET sealed_before = ?, kept_from = coalesce(?::timestamptz, '-infinity')"
                                 + " WHERE window_s = ?",
@@ -100,7 +102,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
         sql.commit();
     }
 
-    /** A window that the old cluster gave as final stays in the view: there is no other copy. */
+    /** A window that the old cluster gave as final stays in the view: there is no other copy. It is listed unless it had sealed. */
     private void missUncopied(long sizeS, Inheritance.Span span) {
         long sinceS = span.sinceS();
         for (String found : sql.query(
@@ -114,9 +116,16 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
             sinceS = copied.endS();
         }
         missIncomplete(sizeS, sinceS, span.untilS());
+        sql.update(
+                "INSERT INTO missed SELECT window_s, window_start, window_start + window_s * interval '1 s', 'unsealed'"
+                        + " FROM windows WHERE window_s = ? AND window_start >= ? AND window_start < ? AND NOT sealed"
+                        + " ON CONFLICT DO NOTHING",
+                sizeS,
+                Instant.ofEpochSecond(span.sinceS()),
+                Instant.ofEpochSecond(span.untilS()));
         LOG.warn(
                 "Windows of {} from {} until {} are incomplete after a restore. The table missed lists those that the"
-                        + " schema has no totals of, and adjusted_totals leaves them out",
+                        + " schema has no sealed totals of",
                 Durations.format(sizeS),
                 Instant.ofEpochSecond(span.sinceS()),
                 Instant.ofEpochSecond(span.untilS()));

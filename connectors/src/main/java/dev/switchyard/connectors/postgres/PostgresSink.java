@@ -94,6 +94,8 @@ final class PostgresSink {
             Coverage coverage = new Coverage(connections.get(0), schema, extent.settings());
             coverage.hideDroppedSizes();
             coverage.noteIncomplete(extent.history());
+            UncorrectedSpans uncorrected = new UncorrectedSpans(
+                    connections.get(0), schema, extent.settings().windowsS());
             Restating restating = follow ? null : Restating.now(api, Instant.MIN, Instant.MAX);
             for (ClusterFacts now = first; now.clusterId().equals(extent.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
@@ -105,7 +107,7 @@ final class PostgresSink {
                     return null;
                 }
                 coverage.noteCopied(before, extent.history(), now.logTime());
-                copyAdjustments(copier, extent, now, !follow);
+                copyAdjustments(copier, uncorrected, extent, now, !follow);
                 coverage.showCopiedSizes();
                 schema.prune(now.logTime());
                 databaseOutage.end();
@@ -127,10 +129,17 @@ final class PostgresSink {
     }
 
     /** Those from the start of an unfinished restatement on wait, so that the tables hold it whole or not at all. */
-    private void copyAdjustments(Copier copier, BackupRecord.Start extent, ClusterFacts now, boolean lastPass) {
+    private void copyAdjustments(
+            Copier copier,
+            UncorrectedSpans uncorrected,
+            BackupRecord.Start extent,
+            ClusterFacts now,
+            boolean lastPass) {
         long throughPosition = extent.unfinished().wholeThrough(extent.adjustedThrough());
+        uncorrected.add(extent.unfinished().lost());
         adjustments += copier.copyAdjustments(throughPosition, now.logTime());
         if (throughPosition == extent.adjustedThrough()) {
+            uncorrected.keepOnly(extent.unfinished().lost());
             copier.mergeValues(now, lastPass);
         } else if (throughPosition != heldAfterPosition) {
             heldAfterPosition = throughPosition;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * storing anything twice changes nothing.
  */
 final class Schema {
-    private static final int FORMAT = 6;
+    private static final int FORMAT = 7;
     /** Key of the advisory lock under which sinks that start together make the tables once. */
     private static final long SETUP_LOCK = 0x5377697463687961L;
 

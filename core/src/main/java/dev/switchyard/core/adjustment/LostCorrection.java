@@ -44,8 +44,12 @@ public record LostCorrection(
         return tenant == null || buckets.contains(Partitioner.bucket(tenant));
     }
 
+    public boolean concernsSize(long sizeS) {
+        return cause != Cause.RECOMPUTE || sizeS == untilS - fromS;
+    }
+
     boolean overlaps(WindowRun run) {
-        return fromS < run.toS() && run.fromS() < untilS && (cause != Cause.RECOMPUTE || run.sizeS() == untilS - fromS);
+        return fromS < run.toS() && run.fromS() < untilS && concernsSize(run.sizeS());
     }
 
     boolean isPartOfRestatement(AdjustmentBlock block) {

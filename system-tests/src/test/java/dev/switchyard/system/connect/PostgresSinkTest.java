@@ -474,10 +474,11 @@ class PostgresSinkTest {
     }
 
     @Test
-    void theOldClustersCopyOfAnIncompleteWindowOutlastsExpiry(@TempDir Path dir) throws IOException {
+    void theOldClustersUnsealedCopyOfAnIncompleteWindowIsMarkedAndOutlastsExpiry(@TempDir Path dir) throws IOException {
         Path backup = dir.resolve("history.backup");
         CLUSTER.done("backup", backup);
-        awaitSealed(CLUSTER, send(CLUSTER, "outlasts", 5));
+        Instant sent = send(CLUSTER, "outlasts", 5);
+        awaitSealed(CLUSTER, sent);
         sink(CLUSTER, "outlasts").exits(0);
         // As if the cluster had been lost before the seal.
         postgres.sql("UPDATE outlasts.windows SET sealed = false");
@@ -494,6 +495,7 @@ class PostgresSinkTest {
             sink(fresh, "outlasts").exits(0);
 
             assertThat(inView("outlasts")).containsExactly("2 5", "4 5");
+            assertThat(missed("outlasts", sent)).containsExactly("2 unsealed", "4 unsealed");
             assertThat(postgres.sql("SELECT reason FROM outlasts.missed"
                             + " WHERE window_s = 2 AND tstzrange(since, until) @> '" + later + "'::timestamptz"))
                     .containsExactly("expired");
@@ -562,6 +564,52 @@ class PostgresSinkTest {
         CLUSTER.done(restate);
         sink(CLUSTER, "halved").exits(0);
         assertThat(inView("halved")).containsExactly("2 12", "4 12");
+        assertThat(missed("halved", to.minusSeconds(1))).containsExactly("2 uncorrected", "4 uncorrected");
+
+        CLUSTER.done("restate", "--from", from, "--to", to, "--with", "v1");
+        sink(CLUSTER, "halved").exits(0);
+        assertThat(inView("halved")).containsExactly("2 11", "4 11");
+        assertThat(missed("halved", to.minusSeconds(1))).isEmpty();
+    }
+
+    @Test
+    void aWindowThatWasHeldUpAtOnePassAndHasExpiredByTheNextIsMissed() throws IOException {
+        try (TestCluster own = TestCluster.of(3, SETTINGS).start()) {
+            own.done("patch", "v1", "--jar", own.jar(AlwaysFails.class));
+            Instant time = Instant.now();
+            Events.send(own, Events.json("held", "calls", 1, time, 1));
+            TestCluster.await("it is due to seal", () -> own.status().logTime().isAfter(time.plusSeconds(13)));
+            sink(own, "held").exits(0);
+
+            own.done("patch", "v1", "--jar", own.jar(CountsAsSent.class));
+            own.done("retention", "--window", "2s=1s");
+            TestCluster.await(
+                    "the small window has expired",
+                    () -> catchThrowable(() -> own.api().window(Events.window(time), "-", Duration.ZERO)) != null);
+            sink(own, "held").exits(0);
+
+            assertThat(missed("held", time)).containsExactly("2 expired");
+        }
+    }
+
+    public static final class AlwaysFails implements Job {
+        @Override
+        public void process(Event event, Meters meters) {
+            throw new IllegalStateException("no such plan");
+        }
+    }
+
+    public static final class CountsAsSent implements Job {
+        @Override
+        public void process(Event event, Meters meters) {
+            meters.addAsSent();
+        }
+    }
+
+    private static List<String> missed(String schema, Instant time) {
+        return postgres.sql(
+                "SELECT window_s || ' ' || reason FROM %s.missed WHERE tstzrange(since, until) @> '%s'::timestamptz ORDER BY 1"
+                        .formatted(schema, time));
     }
 
     public static final class DoublesButFailsOnTheLastSecond implements Job {
