@@ -226,7 +226,7 @@ MISTAKES = {
         ("Admission", "codes[i] == Verdict.TOO_LATE.code()", "Verdict.of(codes[i]) == Verdict.TOO_LATE"),
     ],
     "a backfill goes to today's owner": [
-        ("BackfillStep", "deployed.contains(wanted) ? wanted : baseOf(all, deployed)", "baseOf(all, deployed)"),
+        ("BackfillStep", "deployed.contains(owned.owner) ? owned.owner : baseOf(all, deployed)", "baseOf(all, deployed)"),
     ],
     "a guarded window's backfill is not compared": [
         ("BackfillStep", "if (compared.alone().forbidden() == 0)", "if (true)"),

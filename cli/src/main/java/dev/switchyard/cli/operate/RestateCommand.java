@@ -8,6 +8,7 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.server.audit.RestateReport;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -45,17 +46,31 @@ public final class RestateCommand extends ClusterCommand {
             description = "Leave a run that failed half done. Its span is then incomplete until it is restated.")
     private boolean abandon;
 
+    @Option(
+            names = "--later-backfills",
+            description =
+                    "Compute nothing again. Only give the version the later backfills of the span's restated windows.")
+    private boolean laterBackfills;
+
     @Override
     public Integer call() {
-        if (abandon && dryRun) {
-            throw Failure.wrongCall("give --abandon or --dry-run, not both");
+        if (Stream.of(abandon, dryRun, laterBackfills).filter(given -> given).count() > 1) {
+            throw Failure.wrongCall("give only one of --abandon, --dry-run and --later-backfills");
         }
         if (!abandon && version.isEmpty()) {
             throw Failure.wrongCall("give --with, the version that computes the windows");
         }
         Operator operator = connect();
-        String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip()) + "&log_time="
-                + ClusterApi.escape(operator.logTime());
+        String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip());
+        String with = "&with=" + ClusterApi.escape(version);
+        if (laterBackfills) {
+            JsonNode reply = operator.postOnce("/v1/restate/later-backfills" + span + with, Duration.ofMinutes(2));
+            return out.result(
+                    reply,
+                    "Build " + reply.path("build").asText()
+                            + " computes the later backfills of this span's restated windows.");
+        }
+        span += "&log_time=" + ClusterApi.escape(operator.logTime());
         if (abandon) {
             JsonNode spans = operator.postOnce("/v1/restate/abandon" + span, Duration.ofSeconds(30));
             return out.result(Map.of("spans", spans), """
@@ -63,7 +78,7 @@ public final class RestateCommand extends ClusterCommand {
                     for it, and `usage` incomplete=true.
                     If the cluster is restating the backfills of a recomputed window there, that goes on unless it has failed.""");
         }
-        String query = span + "&with=" + ClusterApi.escape(version) + "&dry_run=" + dryRun;
+        String query = span + with + "&dry_run=" + dryRun;
         JsonNode reply = operator.postOnce("/v1/restate" + query, TIMEOUT);
         RestateReport report = Operator.convert(reply, RestateReport.class);
         return out.result(reply, summary(report) + differences(report));

@@ -75,7 +75,12 @@ public record AdjustmentSlice(
         }
     }
 
-    /** It only marks something, or asks how a log stands. */
+    /** It changes nothing, and is answered as any other. */
+    public static AdjustmentSlice askingHowItStands(int partition) {
+        return empty(new Basis(partition, 0, 0));
+    }
+
+    /** It only marks something. */
     public static AdjustmentSlice empty(Basis basis) {
         return new AdjustmentSlice(basis, 0, 0, true, Bytes.EMPTY, Bytes.EMPTY, 0);
     }

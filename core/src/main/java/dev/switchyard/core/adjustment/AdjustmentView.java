@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The adjustments up to one position. It never changes, and any thread may read it. */
@@ -27,7 +28,10 @@ public record AdjustmentView(SortedStore store, long newest) {
 
     /** Likewise. */
     public BackfillStanding standing(int partition) {
-        return new BackfillStanding(cursor(partition), new Restaters(store).all());
+        return new BackfillStanding(
+                cursor(partition),
+                Stream.concat(new OlderRestaters(store).all().stream(), new Restaters(store).all().stream())
+                        .toList());
     }
 
     /** A null tenant means all. The page may hold fewer than the limit, and is empty only if there are no more. */
@@ -60,7 +64,7 @@ public record AdjustmentView(SortedStore store, long newest) {
         return found;
     }
 
-    private void visit(long afterPosition, @Nullable String tenant, Predicate<AdjustmentBlock> visitor) {
+    void visit(long afterPosition, @Nullable String tenant, Predicate<AdjustmentBlock> visitor) {
         if (afterPosition >= newest) {
             return;
         }

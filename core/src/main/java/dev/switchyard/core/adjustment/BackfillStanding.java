@@ -18,7 +18,7 @@ public record BackfillStanding(BackfillCursor cursor, List<Restaters.Span> resta
     }
 
     /** Null if the window was never restated. */
-    public @Nullable String restaterOf(Window window) {
-        return Restaters.lastOf(window, restaters).map(Restaters.Span::version).orElse(null);
+    public Restaters.@Nullable Span restaterOf(Window window) {
+        return Restaters.lastOf(window, restaters).orElse(null);
     }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The versions that spans were restated with. Each computes the later backfills of the windows within its span. */
+/** The builds that spans were restated with. Each computes the later backfills of the windows within its span. */
 public record Restaters(SortedStore store) {
     private static final int MARK = -4;
 

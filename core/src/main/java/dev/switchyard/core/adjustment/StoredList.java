@@ -36,7 +36,7 @@ final class StoredList<T> {
         }
     }
 
-    private void put(List<T> all) {
+    void put(List<T> all) {
         Encoder out = new Encoder();
         store.put(key, out.putList(all, out::putJson).bytes());
     }

@@ -1,5 +1,6 @@
 package dev.switchyard.core.backfill;
 
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
@@ -12,15 +13,23 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has one version's job compute the backfilled events of one owner's windows. They come as a little log of their own, in
  * which they are in time, so a worker needs to know nothing of backfill.
  *
  * @param version whose build runs
+ * @param restated null for the version's present build; otherwise a span that names the build to run
  * @param mostRowBytes past this its rows are not wanted, and its events are computed in parts
  */
-public record BackfillRun(String version, Task task, Checkpoint from, List<Bytes> entries, long mostRowBytes) {
+public record BackfillRun(
+        String version,
+        Restaters.@Nullable Span restated,
+        Task task,
+        Checkpoint from,
+        List<Bytes> entries,
+        long mostRowBytes) {
     /** What a step's rows may add up to. It holds them several times for each window size. */
     public static final int MAX_ROW_BYTES = 1 << 20;
 
@@ -38,6 +47,7 @@ public record BackfillRun(String version, Task task, Checkpoint from, List<Bytes
      */
     static BackfillRun of(
             String version,
+            Restaters.@Nullable Span restated,
             Task task,
             Routing routing,
             List<EventBlock> blocks,
@@ -53,6 +63,6 @@ public record BackfillRun(String version, Task task, Checkpoint from, List<Bytes
                     .encode());
         }
         return new BackfillRun(
-                version, task, new Checkpoint(-1, -1, 0, 0, 0, routing, List.of()), entries, mostRowBytes);
+                version, restated, task, new Checkpoint(-1, -1, 0, 0, 0, routing, List.of()), entries, mostRowBytes);
     }
 }

@@ -2,6 +2,7 @@ package dev.switchyard.core.backfill;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.EventRange;
@@ -39,13 +40,17 @@ import org.jspecify.annotations.Nullable;
  * adjustment. It names the runs that it needs, takes their rows, and then gives the result.
  */
 public final class BackfillStep {
-    /** A version computing an owner's events: as that owner, in its place, or to be compared with it. */
-    record Part(String owner, String version) {}
+    /**
+     * A version computing an owner's events: as that owner, in its place, or to be compared with it.
+     *
+     * @param keptBuild the id of the one that restated their windows; null for the version's present build
+     */
+    record Part(String owner, String version, @Nullable String keptBuild) {}
 
     private record Owned(Window window, String owner) {}
 
     /** Who computes an owner's rows in a window, as decided when the step began. */
-    private record Billing(String biller, @Nullable GuardTerms guard) {}
+    private record Billing(Part biller, @Nullable GuardTerms guard) {}
 
     private final Settings settings;
     private final Routing routing;
@@ -57,6 +62,9 @@ public final class BackfillStep {
     private final Map<String, String> builds = new TreeMap<>();
     private final Map<Owned, Billing> billings = new LinkedHashMap<>();
     private final Map<Part, Map<Window, RowTable>> rows = new LinkedHashMap<>();
+    /** By build, one of the spans that it restated. */
+    private final Map<String, Restaters.Span> restaters = new HashMap<>();
+
     private final long newestEpoch;
     private final List<Mismatch> mismatches = new ArrayList<>();
 
@@ -119,19 +127,26 @@ public final class BackfillStep {
     }
 
     private void plan(Owned owned, Routing all, Set<String> deployed) {
-        String restater = standing.restaterOf(owned.window);
-        String wanted = restater == null ? owned.owner : restater;
-        String biller = deployed.contains(wanted) ? wanted : baseOf(all, deployed);
-        GuardTerms guard = restater == null ? all.guardOf(owned.window.startS()) : null;
-        rows.putIfAbsent(new Part(owned.owner, biller), new HashMap<>());
-        if (guard != null
-                && guard.candidate().equals(biller)
-                && biller.equals(owned.owner)
-                && deployed.contains(guard.base())) {
-            billings.put(owned, new Billing(biller, guard));
-            rows.putIfAbsent(new Part(owned.owner, guard.base()), new HashMap<>());
-        } else {
-            billings.put(owned, new Billing(biller, null));
+        Restaters.Span restater = standing.restaterOf(owned.window);
+        if (restater != null) {
+            restaters.putIfAbsent(restater.build(), restater);
+            bill(owned, new Part(owned.owner, restater.version(), restater.build()), null);
+            return;
+        }
+        Part biller = new Part(owned.owner, deployed.contains(owned.owner) ? owned.owner : baseOf(all, deployed), null);
+        GuardTerms guard = all.guardOf(owned.window.startS());
+        boolean guarded = guard != null
+                && guard.candidate().equals(biller.version)
+                && biller.version.equals(owned.owner)
+                && deployed.contains(guard.base());
+        bill(owned, biller, guarded ? guard : null);
+    }
+
+    private void bill(Owned owned, Part biller, @Nullable GuardTerms guard) {
+        billings.put(owned, new Billing(biller, guard));
+        rows.putIfAbsent(biller, new HashMap<>());
+        if (guard != null) {
+            rows.putIfAbsent(new Part(owned.owner, guard.base(), null), new HashMap<>());
         }
     }
 
@@ -160,12 +175,16 @@ public final class BackfillStep {
                 .mapToLong(owned -> owned.window.startS())
                 .max()
                 .orElse(0);
-        return BackfillRun.of(part.version, task, routing, blocks, latestS, settings, mostRowBytes);
+        return BackfillRun.of(
+                part.version, restaters.get(part.keptBuild), task, routing, blocks, latestS, settings, mostRowBytes);
     }
 
     void add(Part part, Commit chunk) {
-        // A patch may come between two parts, and the older build is the one that the ledger must judge.
-        builds.putIfAbsent(part.version, chunk.build());
+        // A patch may come between two parts, and the older build is the one that the ledger must judge. None ends a
+        // kept build.
+        if (part.keptBuild == null) {
+            builds.putIfAbsent(part.version, chunk.build());
+        }
         chunk.blocks().forEach(block -> add(part, block));
     }
 
@@ -194,7 +213,7 @@ public final class BackfillStep {
         billings.forEach((owned, billing) -> {
             List<AdjustmentBlock> made = adjustmentsOf(owned, billing);
             result.addAll(made);
-            result.addAll(dropped(owned, billing.biller, made));
+            result.addAll(dropped(owned, billing.biller.version, made));
         });
         return result;
     }
@@ -223,24 +242,23 @@ public final class BackfillStep {
         RowTable own = rowsOf(owned, billing.biller);
         GuardTerms guard = billing.guard;
         if (guard == null) {
-            return AdjustmentBlock.backfilled(owned.window, billing.biller, own.encode());
+            return AdjustmentBlock.backfilled(owned.window, billing.biller.version, own.encode());
         }
-        RowTable base = rowsOf(owned, guard.base());
+        RowTable base = rowsOf(owned, new Part(owned.owner, guard.base(), null));
         Mismatch compared = new Mismatch(owned.window, routing.at(owned.window.startS()), guard, own, base);
         if (compared.alone().forbidden() == 0) {
-            return AdjustmentBlock.backfilled(owned.window, billing.biller, own.encode());
+            return AdjustmentBlock.backfilled(owned.window, billing.biller.version, own.encode());
         }
         mismatches.add(compared);
         Predicate<String> exempt = guard.expectDiff()::contains;
         List<AdjustmentBlock> both =
                 new ArrayList<>(AdjustmentBlock.backfilled(owned.window, guard.base(), only(exempt.negate(), base)));
-        both.addAll(AdjustmentBlock.backfilled(owned.window, billing.biller, only(exempt, own)));
+        both.addAll(AdjustmentBlock.backfilled(owned.window, billing.biller.version, only(exempt, own)));
         return both;
     }
 
-    private RowTable rowsOf(Owned owned, String version) {
-        RowTable found =
-                Objects.requireNonNull(rows.get(new Part(owned.owner, version))).get(owned.window);
+    private RowTable rowsOf(Owned owned, Part part) {
+        RowTable found = Objects.requireNonNull(rows.get(part)).get(owned.window);
         return found == null ? new RowTable() : found;
     }
 

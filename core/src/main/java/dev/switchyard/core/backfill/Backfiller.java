@@ -99,6 +99,9 @@ public final class Backfiller {
     private final Pace heldPace = new Pace();
 
     private BackfillStanding standing = BackfillStanding.START;
+    /** Whether the ledger has said how it stands. It cannot tell from a step that an older release's restatement was missed. */
+    private boolean informed;
+
     private boolean busy;
     /** Held buckets take turns, from this one on. */
     private int nextHeld;
@@ -116,6 +119,10 @@ public final class Backfiller {
         if (busy || state.unrecordedBackfills().isEmpty() || host.timeline().timeS() < state.timeS()) {
             return;
         }
+        if (!informed) {
+            inform(nowMs);
+            return;
+        }
         BackfillCursor cursor = standing.cursor();
         NavigableMap<Long, Long> waiting = state.unrecordedBackfills().tailMap(cursor.serial(), false);
         if (heldPace.isDue(nowMs, !waiting.isEmpty())) {
@@ -123,6 +130,22 @@ public final class Backfiller {
         }
         if (!busy && !waiting.isEmpty() && usualPace.isDue(nowMs, false)) {
             start(new Turn(cursor.others(), cursor, usualPace), waiting, nowMs);
+        }
+    }
+
+    private void inform(long nowMs) {
+        if (usualPace.isDue(nowMs, false)) {
+            Turn turn = new Turn(BackfillTrack.ALL, BackfillCursor.START, usualPace);
+            busy = true;
+            usualPace.begin(nowMs);
+            host.offer(
+                    AdjustmentSlice.askingHowItStands(partition),
+                    answer -> {
+                        standing = answer;
+                        informed = true;
+                        goOn(turn);
+                    },
+                    () -> fail(turn));
         }
     }
 
@@ -250,7 +273,7 @@ public final class Backfiller {
     /** A new leader may be failing on events that are recorded, or that another version is now to compute. */
     private void askStanding(Turn turn) {
         host.offer(
-                AdjustmentSlice.empty(new AdjustmentSlice.Basis(partition, 0, 0)),
+                AdjustmentSlice.askingHowItStands(partition),
                 answer -> {
                     if (answer.equals(standing)) {
                         fail(turn);

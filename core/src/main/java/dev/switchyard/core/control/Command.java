@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Deploy.class, name = "deploy"),
     @JsonSubTypes.Type(value = Command.Patch.class, name = "patch"),
     @JsonSubTypes.Type(value = Command.Retire.class, name = "retire"),
+    @JsonSubTypes.Type(value = Command.KeepBuild.class, name = "keep_build"),
     @JsonSubTypes.Type(value = Command.RampSet.class, name = "ramp_set"),
     @JsonSubTypes.Type(value = Command.RampStart.class, name = "ramp_start"),
     @JsonSubTypes.Type(value = Command.Pause.class, name = "pause"),
@@ -74,6 +75,9 @@ public sealed interface Command {
     }
 
     record Retire(String version) implements Command {}
+
+    /** A node sends it before it restates with the build, which then computes those windows' backfills for good. */
+    record KeepBuild(String version, String build) implements Command {}
 
     /**
      * One step, by hand and with no guard. It ends any plan.

@@ -47,6 +47,9 @@ public final class CommandCheck {
                     "patch takes either --like, or --jar and --set");
         } else if (command instanceof Command.Retire retire) {
             name("version", retire.version());
+        } else if (command instanceof Command.KeepBuild keep) {
+            name("version", keep.version());
+            Refusal.unless(keep.build() != null, "give the id of a build");
         } else if (command instanceof Command.Waive waive) {
             name("version", waive.version());
         } else if (command instanceof Command.RampSet set) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param versions in the order of their deployment
  * @param tokens by hash
  * @param lateUses by id, the builds that have used an event after {@code process} returned. No node runs them any more.
+ * @param keptBuilds by the id that the ledger knows, those that have restated windows
  */
 public record Config(
         long revision,
@@ -26,12 +28,14 @@ public record Config(
         @Nullable Ramp ramp,
         Retention retention,
         Map<String, Grant> tokens,
-        Map<String, WorkerReport.Stuck> lateUses) {
+        Map<String, WorkerReport.Stuck> lateUses,
+        Map<String, Build> keptBuilds) {
     static final String FIRST_VERSION = "v1";
 
-    /** Releases up to 0.3 stored no late uses. */
+    /** Releases up to 0.3 stored no late uses, and those up to 0.4 no kept builds. */
     public Config {
         lateUses = Objects.requireNonNullElse(lateUses, Map.of());
+        keptBuilds = Objects.requireNonNullElse(keptBuilds, Map.of());
     }
 
     public static Config founding(Charter charter) {
@@ -45,6 +49,7 @@ public record Config(
                 null,
                 charter.retention(),
                 Map.of(charter.operatorTokenHash(), new Grant("operator", Grant.Role.OPERATE, null)),
+                Map.of(),
                 Map.of());
     }
 
@@ -60,6 +65,12 @@ public record Config(
             }
         }
         return Collections.unmodifiableMap(builds);
+    }
+
+    /** Those whose jars must stay. */
+    public List<Build> allBuilds() {
+        return Stream.concat(builds().values().stream(), keptBuilds.values().stream())
+                .toList();
     }
 
     /** The version that last held every bucket. */
@@ -86,18 +97,18 @@ public record Config(
         Map<String, JobVersion> byName = new LinkedHashMap<>();
         versions.forEach(version -> byName.put(version.name(), version));
         byName.put(changed.name(), changed);
-        return new Config(revision + 1, List.copyOf(byName.values()), ramp, retention, tokens, lateUses);
+        return new Config(revision + 1, List.copyOf(byName.values()), ramp, retention, tokens, lateUses, keptBuilds);
     }
 
     Config withoutVersion(String name) {
         List<JobVersion> rest = versions.stream()
                 .filter(version -> !version.name().equals(name))
                 .toList();
-        return new Config(revision + 1, rest, ramp, retention, tokens, lateUses);
+        return new Config(revision + 1, rest, ramp, retention, tokens, lateUses, keptBuilds);
     }
 
     Config withRamp(Ramp changed) {
-        return new Config(revision + 1, versions, changed, retention, tokens, lateUses);
+        return new Config(revision + 1, versions, changed, retention, tokens, lateUses, keptBuilds);
     }
 
     /** Voids the records that were prepared before a change to the timeline. */
@@ -106,7 +117,7 @@ public record Config(
     }
 
     Config withRetention(Retention changed) {
-        return new Config(revision + 1, versions, ramp, changed, tokens, lateUses);
+        return new Config(revision + 1, versions, ramp, changed, tokens, lateUses, keptBuilds);
     }
 
     /** Drops those of builds that have been replaced. */
@@ -114,10 +125,16 @@ public record Config(
         Map<String, WorkerReport.Stuck> byBuild = new TreeMap<>(lateUses);
         byBuild.keySet().retainAll(builds().values().stream().map(Build::id).toList());
         byBuild.put(build, use);
-        return new Config(revision + 1, versions, ramp, retention, tokens, byBuild);
+        return new Config(revision + 1, versions, ramp, retention, tokens, byBuild, keptBuilds);
+    }
+
+    Config withKept(String id, Build build) {
+        Map<String, Build> kept = new TreeMap<>(keptBuilds);
+        kept.put(id, build);
+        return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, kept);
     }
 
     Config withTokens(Map<String, Grant> changed) {
-        return new Config(revision + 1, versions, ramp, retention, changed, lateUses);
+        return new Config(revision + 1, versions, ramp, retention, changed, lateUses, keptBuilds);
     }
 }

@@ -340,6 +340,8 @@ public final class ControlState {
                     : new CopiedRowsRules(this, actor).patch(patch, order);
         } else if (command instanceof Command.Retire retire) {
             return versions.retire(retire.version(), order.objection());
+        } else if (command instanceof Command.KeepBuild keep) {
+            return versions.keep(keep.version(), keep.build());
         } else if (command instanceof Command.RampSet set) {
             return ramps.set(set, order.buckets(), order.objection());
         } else if (command instanceof Command.RampStart start) {
@@ -368,6 +370,6 @@ public final class ControlState {
     }
 
     private boolean inUse(String sha256) {
-        return config.builds().values().stream().anyMatch(build -> sha256.equals(build.jarSha256()));
+        return config.allBuilds().stream().anyMatch(build -> sha256.equals(build.jarSha256()));
     }
 }

@@ -68,6 +68,7 @@ public record Precedence(Map<String, Long> revisions) {
     /** Null for a command that can undo no other. */
     static @Nullable String subject(Command command) {
         if (command instanceof Command.Deploy
+                || command instanceof Command.KeepBuild
                 || command instanceof Command.DeclareCurrent
                 || command instanceof Command.ConfirmTime) {
             return null;

@@ -147,6 +147,20 @@ final class VersionRules {
                 .orElse(foundedS - state.settings.latenessS());
     }
 
+    /** The version may be retired, since releases up to 0.4 left this to the upgrade. */
+    Outcome keep(String name, String id) {
+        if (!state.config.keptBuilds().containsKey(id)) {
+            JobVersion version = state.config.version(name);
+            if (version == null || !(version.build().id().equals(id) || id.equals(Build.unrecordedId(name)))) {
+                throw Refusal.because("a patch has replaced " + id + "; run it again");
+            }
+            String jar = version.build().jarSha256();
+            Refusal.unless(jar == null || state.hasJar(jar), "the cluster no longer has the jar of " + id);
+            state.config = state.config.withKept(id, version.build());
+        }
+        return Outcome.done(id + " is kept", Map.of("version", name, "build", id));
+    }
+
     Outcome retire(String name, @Nullable String objection) {
         JobVersion known = state.config.version(name);
         if (known == null || known.stage() != Stage.RETIRED) {

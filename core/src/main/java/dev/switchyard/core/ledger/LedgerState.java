@@ -1,7 +1,9 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.Log;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.OlderRestaters;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
@@ -126,7 +128,7 @@ public final class LedgerState {
         if (!restoration.isAwaited()) {
             entry.adjustments().stream()
                     .filter(slice -> !Build.isAnyOlder(slice.basis().builds(), guarding.leastBuilds()))
-                    .forEach(slice -> archive.adjustments.take(slice, timeS(), restoration.leastPosition()));
+                    .forEach(this::take);
         }
         if (entry.restore() != null) {
             restoration.take(entry.restore(), archive);
@@ -134,6 +136,15 @@ public final class LedgerState {
         space.maintain();
         if (leader != null) {
             leader.applied(entry.id());
+        }
+    }
+
+    private void take(AdjustmentSlice slice) {
+        AdjustmentView before = archive.adjustments.view();
+        archive.adjustments.take(slice, timeS(), restoration.leastPosition());
+        if (OlderRestaters.isOlder(slice)) {
+            new OlderRestaters(before.store())
+                    .convertAfter(before.newest(), archive.adjustments.view(), progress.routing(), settings);
         }
     }
 
@@ -380,6 +391,9 @@ public final class LedgerState {
             book.redoFrom(version, tickS);
         });
         space.discardUntaken();
+        AdjustmentView adjustments = archive.adjustments.view();
+        new OlderRestaters(adjustments.store())
+                .convertOnce(adjustments, restoration.inheritedPosition(), progress.routing(), settings);
     }
 
     private int format() {

@@ -21,6 +21,11 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
         return version + BEFORE_REVISION + revision;
     }
 
+    /** Stands for the build that a version restated with under release 0.3, which recorded only the version. */
+    public static String unrecordedId(String version) {
+        return version + "+unrecorded";
+    }
+
     /** Whether it is the stock job with no setting, which reads only each event's series, time and amount. */
     public boolean readsNumbersOnly() {
         return jarSha256 == null && settings.isEmpty();

@@ -249,7 +249,7 @@ class BackfillerTest implements Backfiller.Host {
     @Test
     void aBackfillAfterRestatingIsComputedByThatVersionEvenIfItsStepBeganBefore() {
         backfill(1);
-        leader.poll(state, nowMs);
+        runUntil(() -> attempts > 0);
         book.take(Restaters.mark(WINDOW.startS(), WINDOW.endS(), "v2", "v2-b2"), NOW_S, 0);
         book.take(Restaters.mark(WINDOW.endS(), WINDOW.endS() + 60, "v1", "v1-b0"), NOW_S, 0);
 

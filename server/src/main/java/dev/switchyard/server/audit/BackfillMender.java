@@ -31,9 +31,11 @@ public final class BackfillMender implements AutoCloseable {
 
     private final LastingFailures failures;
     private final Restatement.Services node;
+    private final KeptBuilds keptBuilds;
     private final BooleanSupplier isOnDuty;
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("mending", true));
+    private boolean hasKeptOlderBuilds;
     private long mendedEpoch;
     private long restUntilMs = Long.MIN_VALUE;
 
@@ -48,6 +50,7 @@ public final class BackfillMender implements AutoCloseable {
             BooleanSupplier isOnDuty) {
         this.failures = failures;
         node = Restatement.Services.of(settings, link, ledger, caller, pool);
+        keptBuilds = new KeptBuilds(link, ledger.adjustments());
         this.isOnDuty = isOnDuty;
         thread.scheduleWithFixedDelay(this::look, LOOK_EVERY_MS, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }
@@ -56,6 +59,9 @@ public final class BackfillMender implements AutoCloseable {
         try {
             if (!isOnDuty.getAsBoolean()) {
                 failures.ended(TASK);
+            } else if (!hasKeptOlderBuilds) {
+                keptBuilds.keepThoseOfOlderReleases();
+                hasKeptOlderBuilds = true;
             } else if (Loop.nowMs() >= restUntilMs && hasNewRecompute()) {
                 mendDue(node.ledger().adjustments().cut().join());
             }

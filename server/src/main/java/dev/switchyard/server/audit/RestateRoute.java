@@ -18,11 +18,13 @@ import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.transport.GroupCaller;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** {@code POST /v1/restate}. A node runs one at a time, on a thread that does nothing else. */
 public final class RestateRoute implements AutoCloseable {
@@ -30,6 +32,7 @@ public final class RestateRoute implements AutoCloseable {
     private static final int MAX_WINDOWS = 50_000;
 
     private final Restatement.Services node;
+    private final KeptBuilds keptBuilds;
     private final LongSupplier seenLogTimeS;
     private final ExecutorService thread = Pools.start("restating", 1, Thread.MIN_PRIORITY);
     private final Semaphore turn = new Semaphore(1);
@@ -43,6 +46,7 @@ public final class RestateRoute implements AutoCloseable {
             GroupCaller caller,
             Executor pool) {
         this.seenLogTimeS = seenLogTimeS;
+        keptBuilds = new KeptBuilds(link, ledger.adjustments());
         node = Restatement.Services.of(settings, link, ledger, caller, pool);
     }
 
@@ -51,6 +55,8 @@ public final class RestateRoute implements AutoCloseable {
                 Route.post("/v1/restate", Access.OPERATE, this::post)
                         .withQuery("from", "to", "with", "dry_run", "log_time"),
                 Route.post("/v1/restate/abandon", Access.OPERATE, this::abandon).withQuery("from", "to", "log_time"),
+                Route.post("/v1/restate/later-backfills", Access.OPERATE, this::handOver)
+                        .withQuery("from", "to", "with"),
                 Route.get("/v1/restated-spans", Access.READ, request -> spans()),
                 Route.get("/v1/lost-corrections", Access.READ, this::lost).withQuery("tenant"));
     }
@@ -77,14 +83,11 @@ public final class RestateRoute implements AutoCloseable {
 
     /** For a run that failed, and whose events the log no longer holds. Without it, exports would wait for ever. */
     private CompletableFuture<Response> abandon(Request request) {
-        long fromS = boundary(request, "from");
-        long untilS = boundary(request, "to");
-        if (fromS < 0 || untilS <= fromS) {
-            throw Problem.badRequest("'to' must be after 'from', and that after 1970");
-        }
+        Window asked = span(request);
+        long fromS = asked.startS();
+        long untilS = asked.endS();
         long sentS = sentS(request);
         RemoteAdjustments ledger = node.ledger().adjustments();
-        Window asked = new Window(untilS - fromS, fromS);
         return ledger.cut()
                 .thenAccept(cut -> RestateBounds.requireAbandonable(
                         asked,
@@ -127,18 +130,51 @@ public final class RestateRoute implements AutoCloseable {
                             : "that is " + windows + " windows, and one call restates at most " + MAX_WINDOWS);
         }
         String version = request.text("with");
+        Build build = buildOf(version);
+        Window span = new Window(untilS - fromS, fromS);
+        boolean dryRun = request.flag("dry_run");
+        long sentS = sentS(request);
+        return inTurn(() -> {
+            if (!dryRun) {
+                keptBuilds.keep(version, build);
+            }
+            return Restatement.run(node, span, version, build, dryRun, sentS);
+        });
+    }
+
+    /** For windows whose build fails on a backfill, or is gone. They cannot be restated while it waits. */
+    private CompletableFuture<Response> handOver(Request request) {
+        Window span = span(request);
+        String version = request.text("with");
+        Build build = buildOf(version);
+        return inTurn(() -> {
+            keptBuilds.handOver(span, version, build);
+            return Map.of("version", version, "build", build.id());
+        });
+    }
+
+    private Build buildOf(String version) {
         Build build = node.link().builds().get(version);
         if (build == null) {
             throw new Problem(409, version + " is retired or was never deployed");
         }
-        Window span = new Window(untilS - fromS, fromS);
-        boolean dryRun = request.flag("dry_run");
-        long sentS = sentS(request);
+        return build;
+    }
+
+    private Window span(Request request) {
+        long fromS = boundary(request, "from");
+        long untilS = boundary(request, "to");
+        if (fromS < 0 || untilS <= fromS) {
+            throw Problem.badRequest("'to' must be after 'from', and that after 1970");
+        }
+        return new Window(untilS - fromS, fromS);
+    }
+
+    private CompletableFuture<Response> inTurn(Supplier<Object> work) {
         if (!turn.tryAcquire()) {
             throw new Problem(409, "this node is restating already; try again when that is done");
         }
-        return CompletableFuture.supplyAsync(
-                        () -> Response.json(Restatement.run(node, span, version, build, dryRun, sentS)), thread)
+        return CompletableFuture.supplyAsync(() -> Response.json(work.get()), thread)
                 .whenComplete((response, failure) -> turn.release());
     }
 

@@ -1,6 +1,7 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
@@ -21,6 +22,12 @@ public interface ClusterLink {
 
     /** The build of each version that is not retired. */
     Map<String, Build> builds();
+
+    /** By the id that a restated span names, the builds that outlast their version's patches and its retirement. */
+    Map<String, Build> keptBuilds();
+
+    /** Asks control itself. It is refused unless that is the version's build, or is kept already. */
+    CompletableFuture<Outcome> keepBuild(String version, String build);
 
     /** By id, the builds that some node has seen use an event too late. */
     Map<String, WorkerReport.Stuck> lateUses();

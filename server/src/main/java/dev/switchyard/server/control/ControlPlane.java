@@ -184,7 +184,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         pauses.scheduleWithFixedDelay(seenTime::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(
                 () -> steward.rejoin(moved.isAccepted()), 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
-        disk.scheduleWithFixedDelay(() -> jars.keepOnly(builds().values()), 1, 1, TimeUnit.HOURS);
+        disk.scheduleWithFixedDelay(() -> jars.keepOnly(copy.get().config().allBuilds()), 1, 1, TimeUnit.HOURS);
         return copy.known().copy();
     }
 
@@ -196,6 +196,17 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public Map<String, Build> builds() {
         return copy.get().config().builds();
+    }
+
+    @Override
+    public Map<String, Build> keptBuilds() {
+        return copy.get().config().keptBuilds();
+    }
+
+    @Override
+    public CompletableFuture<Outcome> keepBuild(String version, String build) {
+        Request request = new Request(UUID.randomUUID().toString(), "(cluster)", new Command.KeepBuild(version, build));
+        return ask(Methods.EXECUTE, CALL_TIMEOUT, request, Outcome.class);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.partition.PartitionLeader;
@@ -17,6 +18,7 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.server.runtime.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -52,6 +54,7 @@ final class BackfillFeeder implements Backfiller.Host {
     private final Backfiller backfiller;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Set<Lane> stuck = new HashSet<>();
+    private final Set<String> keptBuildTasks = new HashSet<>();
     private final WaitingBuckets waitingBuckets;
     private BackfillCursor cursor = BackfillCursor.START;
     private boolean closed;
@@ -127,7 +130,7 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void read(long index, Consumer<Bytes> entry, Runnable failed) {
-        deliver(READ, read(index), entry, failed);
+        deliver(task(READ), read(index), entry, failed);
     }
 
     private CompletableFuture<Bytes> read(long index) {
@@ -144,23 +147,37 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Consumer<OptionalInt> failed) {
-        Build build = node.link().builds().get(run.version());
-        if (build == null) {
-            deliver(
-                    COMPUTE,
-                    CompletableFuture.failedFuture(
-                            new IllegalStateException("this node knows no build of " + run.version())),
-                    chunks,
-                    () -> failed.accept(OptionalInt.empty()));
-            return;
-        }
-        BackfillComputation computation = new BackfillComputation(
-                run, event -> source.loop().execute(() -> setStuck(Lane.owner(run.version()), event)));
+        Restaters.Span restated = run.restated();
+        Build build = restated == null
+                ? node.link().builds().get(run.version())
+                : node.link().keptBuilds().get(restated.build());
+        BackfillComputation computation = new BackfillComputation(run, event -> {
+            if (restated == null) {
+                source.loop().execute(() -> setStuck(Lane.owner(run.version()), event));
+            }
+        });
+        CompletableFuture<List<Commit>> rows = build == null
+                ? CompletableFuture.failedFuture(
+                        new IllegalStateException("this node knows no such build of " + run.version()))
+                : computation.start(node.sideWorkers(), build);
         deliver(
-                COMPUTE,
-                computation.start(node.sideWorkers(), build),
+                restated == null ? task(COMPUTE) : taskFor(restated),
+                rows,
                 chunks,
                 () -> failed.accept(computation.failedBucket()));
+    }
+
+    /** No patch mends a kept build, so its failure is no report of the version's, and names another way on. */
+    private String taskFor(Restaters.Span restated) {
+        String task =
+                "%s with build %s, which restated its window (name another with: switchyard restate --from %s --to %s --with VERSION --later-backfills)"
+                        .formatted(
+                                task(COMPUTE),
+                                restated.build(),
+                                Instant.ofEpochSecond(restated.fromS()),
+                                Instant.ofEpochSecond(restated.untilS()));
+        keptBuildTasks.add(task);
+        return task;
     }
 
     private void setStuck(Lane lane, WorkerReport.Stuck event) {
@@ -179,12 +196,12 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void totals(Window window, Bytes rows, Consumer<Bytes> totals, Runnable failed) {
-        deliver(RECORD, node.sender().totalsSoFar(node.settings().smallestS(), window, rows), totals, failed);
+        deliver(task(RECORD), node.sender().totalsSoFar(node.settings().smallestS(), window, rows), totals, failed);
     }
 
     @Override
     public void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed) {
-        deliver(RECORD, node.sender().adjustments().offer(slice), answer, failed);
+        deliver(task(RECORD), node.sender().adjustments().offer(slice), answer, failed);
     }
 
     @Override
@@ -201,13 +218,13 @@ final class BackfillFeeder implements Backfiller.Host {
         poll();
     }
 
-    private <T> void deliver(String step, CompletableFuture<T> call, Consumer<T> result, Runnable failed) {
+    private <T> void deliver(String task, CompletableFuture<T> call, Consumer<T> result, Runnable failed) {
         call.whenComplete((value, failure) -> source.loop().execute(() -> {
             if (closed) {
                 return;
             }
             // A stuck job has its own report.
-            node.failures().note(task(step), stuck.isEmpty() ? failure : null);
+            node.failures().note(task, stuck.isEmpty() ? failure : null);
             if (failure == null) {
                 result.accept(value);
             } else {
@@ -224,6 +241,8 @@ final class BackfillFeeder implements Backfiller.Host {
         List.of(READ, COMPUTE, RECORD).forEach(step -> node.failures().ended(task(step)));
         stuck.forEach(lane -> node.workers().setStuck(lane, stuckKey(), null));
         stuck.clear();
+        keptBuildTasks.forEach(node.failures()::ended);
+        keptBuildTasks.clear();
     }
 
     void close() {
