@@ -145,6 +145,23 @@ class FenceTest {
     }
 
     @Test
+    void aClosedClusterEndsAnOperatorsRestatementAndBeginsNoneUntilItIsOpenAgain() {
+        RestateRuns runs = new RestateRuns(sealed.adjustments());
+        offer(List.of(RestateRuns.beginning(1, WINDOW, "v1", "v1-b0", false)));
+        assertThat(runs.all()).hasSize(1);
+
+        timeline = timeline.withClosed(true, SETTINGS);
+        tickThrough(1);
+        offer(List.of(RestateRuns.beginning(2, WINDOW, "v1", "v1-b0", false)));
+        assertThat(runs.all()).isEmpty();
+
+        timeline = timeline.withClosed(false, SETTINGS);
+        tickThrough(2);
+        offer(List.of(RestateRuns.beginning(3, WINDOW, "v1", "v1-b0", false)));
+        assertThat(runs.all()).hasSize(1);
+    }
+
+    @Test
     void itAlsoListsThoseThatMadeNoRowOrThatAnotherVersionComputed() {
         tickThrough(1);
         List<AdjustmentBlock> dropped = List.of(

@@ -43,6 +43,15 @@ public record RestateRuns(SortedStore store) {
         return AdjustmentSlice.empty(new AdjustmentSlice.Basis(ENDS, 0, 0)).ofRun(id);
     }
 
+    public static boolean beginsAnOperators(AdjustmentSlice slice) {
+        return slice.basis().partition() == BEGINS;
+    }
+
+    /** Ends all but those that the cluster began by itself. */
+    public void endOperators() {
+        list().removeIf(run -> !run.yields);
+    }
+
     public List<Run> all() {
         return list().all();
     }

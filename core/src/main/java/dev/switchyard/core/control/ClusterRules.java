@@ -44,6 +44,8 @@ final class ClusterRules {
             return remove(remove.node(), objection);
         } else if (command instanceof Command.ReplaceAfter after) {
             return replaceAfter(after.seconds());
+        } else if (command instanceof Command.Close || command instanceof Command.Reopen) {
+            return setClosed(command instanceof Command.Close);
         } else if (command instanceof Command.ConfirmTime confirmed) {
             Refusal.ifAny(objection);
             state.note(actor, "confirm_time", confirmed.time().toString(), null);
@@ -84,6 +86,19 @@ final class ClusterRules {
         state.roster = state.roster.withBirths(new Births(Objects.requireNonNull(epoch.logs()), split.processes()));
         state.note(
                 actor, "log_split", epoch.logCount(state.settings) + " logs now carry the partitions", epoch.number());
+    }
+
+    private Outcome setClosed(boolean closed) {
+        String detail = closed ? "the cluster is closed to events" : "the cluster takes events again";
+        if (state.timeline.routing().closed() != closed) {
+            state.timeline = state.timeline.withClosed(closed, state.settings);
+            state.note(
+                    actor,
+                    closed ? "close" : "reopen",
+                    detail,
+                    state.timeline.routing().newestNumber());
+        }
+        return Outcome.done(detail, Map.of("closed", closed));
     }
 
     private Outcome createToken(Command.CreateToken create) {

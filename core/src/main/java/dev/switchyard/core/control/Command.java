@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.ReplaceAfter.class, name = "replace_after"),
     @JsonSubTypes.Type(value = Command.DeclareCurrent.class, name = "declare_current"),
     @JsonSubTypes.Type(value = Command.ConfirmTime.class, name = "confirm_time"),
+    @JsonSubTypes.Type(value = Command.Close.class, name = "close"),
+    @JsonSubTypes.Type(value = Command.Reopen.class, name = "reopen"),
     @JsonSubTypes.Type(value = Command.SetRetention.class, name = "set_retention")
 })
 public sealed interface Command {
@@ -181,6 +183,11 @@ public sealed interface Command {
 
     /** Lets log time follow the wall clocks over a jump or a long outage, if they show about this time. */
     record ConfirmTime(Instant time) implements Command {}
+
+    /** Has the logs take no more events, so that a backup can hold them all. Reads go on. */
+    record Close() implements Command {}
+
+    record Reopen() implements Command {}
 
     /**
      * Changes what is given, and keeps the rest.

@@ -84,6 +84,8 @@ public record Precedence(Map<String, Long> revisions) {
             return "node " + remove.node();
         } else if (command instanceof Command.ReplaceAfter) {
             return "replacement";
+        } else if (command instanceof Command.Close || command instanceof Command.Reopen) {
+            return "closing";
         }
         return command instanceof Command.SetRetention ? "retention" : "versions and ramps";
     }

@@ -4,6 +4,7 @@ import dev.switchyard.core.Log;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.OlderRestaters;
+import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
@@ -128,6 +129,7 @@ public final class LedgerState {
         if (!restoration.isAwaited()) {
             entry.adjustments().stream()
                     .filter(slice -> !Build.isAnyOlder(slice.basis().builds(), guarding.leastBuilds()))
+                    .filter(slice -> !(progress.routing().closed() && RestateRuns.beginsAnOperators(slice)))
                     .forEach(this::take);
         }
         if (entry.restore() != null) {
@@ -155,6 +157,10 @@ public final class LedgerState {
                 guarding.addEpoch(epoch);
                 AdjustmentView adjustments = archive.adjustments.view();
                 new StaleBackfills(adjustments.store()).note(epoch, adjustments, progress.routing(), settings);
+                if (epoch.closed()) {
+                    // The last backup would lack whatever they record, so none begins either.
+                    new RestateRuns(adjustments.store()).endOperators();
+                }
             }
         }
         for (long tickS : advance.ticksS()) {
