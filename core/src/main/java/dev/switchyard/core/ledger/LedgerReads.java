@@ -163,9 +163,9 @@ public final class LedgerReads {
         return restoration.inheritedPosition();
     }
 
-    /** Whether the cluster that this one is restored from can have given out that position. */
-    public boolean mayInherit(long position) {
-        return restoration.isAwaited() || position <= restoration.leastPosition();
+    /** See {@link Restoration#isForeign}. */
+    public boolean isForeign(long position, long newest) {
+        return restoration.isForeign(position, newest);
     }
 
     public List<StaleBackfills.Stale> staleBackfills() {

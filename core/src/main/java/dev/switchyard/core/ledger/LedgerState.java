@@ -93,6 +93,11 @@ public final class LedgerState {
         space.limit(bytes);
     }
 
+    /** Has the feeds use positions that no other founding does. Before the first entry, and on all replicas or none. */
+    public void useOwnPositions() {
+        restoration.useOwnPositions();
+    }
+
     /** An entry that has been decoded, and its rows grouped. That is most of its cost, and needs no state. */
     public static final class Prepared {
         private final LedgerEntry entry;

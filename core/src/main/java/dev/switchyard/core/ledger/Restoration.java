@@ -38,6 +38,11 @@ final class Restoration {
     /** Leaves room for a million changes a second, and keeps positions within the 53 bits that JSON readers hold. */
     private static final int POSITION_SHIFT = 20;
 
+    /** A cluster with no past takes one of these ranges of positions. All have 15 digits at most, and lie below any restored cluster's. */
+    private static final int RANGES = 1 << 17;
+
+    private static final int RANGE_SHIFT = 32;
+
     private static final int NOTHING_LOST = 1;
     private static final int DATED = 2;
 
@@ -45,6 +50,7 @@ final class Restoration {
     private final Progress progress;
 
     private final boolean wanted;
+    private boolean ownPositions;
     private BackupParser parser = new BackupParser();
     private String backup = "";
     private boolean nothingLost;
@@ -110,7 +116,20 @@ final class Restoration {
 
     /** The old cluster's feed went on after the backup, and a reader that followed it must miss nothing of this one. */
     long leastPosition() {
-        return wanted ? progress.firstTickS() << POSITION_SHIFT : 0;
+        if (wanted) {
+            return progress.firstTickS() << POSITION_SHIFT;
+        }
+        return ownPositions && progress.firstTickS() > 0 ? (1 + progress.firstTickS() % RANGES) << RANGE_SHIFT : 0;
+    }
+
+    void useOwnPositions() {
+        ownPositions = true;
+    }
+
+    /** Whether neither this cluster, whose feed ends at {@code newest}, nor one that it is restored from can have given it out. */
+    boolean isForeign(long position, long newest) {
+        boolean belowOwn = position > 0 && position < leastPosition();
+        return !isAwaited() && (position > Math.max(newest, leastPosition()) || (belowOwn && !wanted));
     }
 
     void take(RestoreSlice slice, SealedHistory archive) {

@@ -7,14 +7,14 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * A position past the end of a feed comes from another cluster, and its reader would miss all that this one numbers
- * lower. The ledger answers it with no bytes.
+ * The reader of a position that comes from another cluster could miss all that this one numbers lower.
+ * The ledger answers it with no bytes.
  */
 final class ForeignPosition {
     private ForeignPosition() {}
 
     static Question refusedIn(Question page, long position, ToLongFunction<LedgerReads> newest) {
-        Predicate<LedgerReads> foreign = reads -> position > newest.applyAsLong(reads) && !reads.mayInherit(position);
+        Predicate<LedgerReads> foreign = reads -> reads.isForeign(position, newest.applyAsLong(reads));
         return new Question(
                 reads -> foreign.test(reads) ? () -> Bytes.EMPTY : page.answer().apply(reads),
                 page.offer(),
@@ -28,7 +28,7 @@ final class ForeignPosition {
         if (reply.length() == 0) {
             throw new Problem(
                     409,
-                    "position " + position + " is past the end of this cluster's feed, so it is from another cluster,"
+                    "position " + position + " is not in this cluster's feed, so it is from another cluster,"
                             + " an earlier founding, or entries that were given up; read again from 0");
         }
         return reply;

@@ -169,6 +169,9 @@ final class LedgerMachine implements Salvageable {
                     sealed,
                     space,
                     problem -> LOG.error("The ledger {}", problem));
+            if (node.charter.format() >= Charter.FIRST_FORMAT_WITH_OWN_POSITIONS) {
+                state.useOwnPositions();
+            }
             state.limitMemory(node.memory.shareBytes());
             open = new Open(state, sealed, space, files, new LedgerSnapshot(folder.resolve("packs")));
             long stateBytes = snapshot == null ? 0 : LedgerSnapshot.read(snapshot, state::read);

@@ -81,6 +81,9 @@ abstract class OperationsCases {
                             .asText())
                     .as(feed)
                     .contains("another cluster");
+            assertThat(operator.get(feed + "?after=1").status())
+                    .as("where another cluster's %s had begun", feed)
+                    .isEqualTo(409);
         }
     }
 

@@ -27,7 +27,10 @@ public record Charter(
         boolean awaitsRestore,
         FirstJob firstJob) {
     /** The newest that this release reads. */
-    public static final int FORMAT = 3;
+    public static final int FORMAT = 4;
+
+    /** The feeds of a cluster with an older one count from 0, and replaying its ledger must not renumber them. */
+    public static final int FIRST_FORMAT_WITH_OWN_POSITIONS = 4;
 
     public Charter {
         firstJob = Objects.requireNonNullElse(firstJob, FirstJob.STOCK);
