@@ -40,6 +40,7 @@ final class Admission {
     private Partitioner partitioner;
     private final IdentityKey key;
     private final IdentityLookup identities;
+    private final EarlierKeys earlierKeys;
     private final LongNames longNames;
     final HeldTenants held;
     private final BlockWriter block;
@@ -62,7 +63,14 @@ final class Admission {
     private boolean anyHeldBack;
 
     Admission(
-            Settings settings, int logs, int partition, IdentityKey key, IdentityLookup identities, ParkingRoom room) {
+            Settings settings,
+            int logs,
+            int partition,
+            IdentityKey key,
+            IdentityLookup identities,
+            ParkingRoom room,
+            EarlierKeys earlierKeys) {
+        this.earlierKeys = earlierKeys;
         this.settings = settings;
         this.partition = partition;
         this.key = key;
@@ -97,8 +105,9 @@ final class Admission {
             Draft draft) {
         fingerprints.clear();
         run.scan(events, fingerprints);
-        if (run.count() > valid.length) {
-            valid = new boolean[2 * run.count()];
+        earlierKeys.fingerprint(events, fingerprints);
+        if (fingerprints.size() > valid.length) {
+            valid = new boolean[2 * fingerprints.size()];
             kept = new int[valid.length];
             inTime = new boolean[valid.length];
             remembered = new boolean[valid.length];
@@ -107,6 +116,7 @@ final class Admission {
         if (search != null) {
             return null;
         }
+        EarlierKeys.fold(run.count(), fingerprints.size(), remembered, inTime);
         if (intake == Intake.RESENDS_ONLY && !IntStream.range(0, run.count()).allMatch(i -> remembered[i])) {
             return Verdicts.of(Verdicts.Outcome.NO_ROOM);
         }

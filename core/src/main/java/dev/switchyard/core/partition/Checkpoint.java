@@ -26,10 +26,12 @@ public record Checkpoint(
         Routing routing,
         List<Parked> parked,
         Missing missing,
-        long servedAtSplit) {
+        long servedAtSplit,
+        Arrived arrived) {
     public static final Checkpoint START = new Checkpoint(-1, -1, 0, 0, 0, Routing.EMPTY, List.of());
 
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
+    private static final int BEFORE_ARRIVALS = 2;
     private static final int ALWAYS_WHOLE = 1;
 
     /**
@@ -44,13 +46,13 @@ public record Checkpoint(
     /** With all its parked events. */
     public Checkpoint(
             long index, long barrier, long nextBatch, long timeS, long served, Routing routing, List<Parked> parked) {
-        this(index, barrier, nextBatch, timeS, served, routing, parked, Missing.NONE, 0);
+        this(index, barrier, nextBatch, timeS, served, routing, parked, Missing.NONE, 0, Arrived.NONE);
     }
 
     /** Where a log begins that splits from another. It goes on with its parent's count of served seconds, by which their identities expire. */
-    static Checkpoint ofNewLog(LogCount split, long served, Routing routing) {
+    static Checkpoint ofNewLog(LogCount split, long served, Routing routing, Arrived arrived) {
         return new Checkpoint(
-                split.firstIndex(), -1, 0, split.sinceS(), served, routing, List.of(), Missing.NONE, served);
+                split.firstIndex(), -1, 0, split.sinceS(), served, routing, List.of(), Missing.NONE, served, arrived);
     }
 
     /**
@@ -70,22 +72,22 @@ public record Checkpoint(
     Checkpoint withoutParked() {
         long throughS = parked.stream().mapToLong(Parked::opensAtS).reduce(missing.throughS, Math::max);
         Missing all = new Missing(throughS, missing.bytes + parkedBytes());
-        return new Checkpoint(index, barrier, nextBatch, timeS, served, routing, List.of(), all, servedAtSplit);
+        return new Checkpoint(
+                index, barrier, nextBatch, timeS, served, routing, List.of(), all, servedAtSplit, arrived);
     }
 
     public Bytes encode() {
         Encoder out = new Encoder().putByte(FORMAT).putSigned(index).putSigned(barrier);
         out.putVarint(nextBatch).putVarint(timeS).putVarint(served).putJson(routing);
         out.putList(parked, run -> run.write(out));
-        return out.putVarint(missing.throughS)
-                .putVarint(missing.bytes)
-                .putVarint(servedAtSplit)
-                .bytes();
+        arrived.write(out.putVarint(missing.throughS).putVarint(missing.bytes).putVarint(servedAtSplit));
+        return out.bytes();
     }
 
     public static Checkpoint decode(Bytes bytes) {
-        boolean whole = new Decoder(bytes).getByte() == ALWAYS_WHOLE;
-        Decoder in = new Decoder(bytes).expectFormat(whole ? ALWAYS_WHOLE : FORMAT, "a partition checkpoint");
+        int format = new Decoder(bytes).getByte();
+        boolean whole = format == ALWAYS_WHOLE;
+        Decoder in = new Decoder(bytes).expectFormat(ALWAYS_WHOLE, FORMAT, "a partition checkpoint");
         return new Checkpoint(
                 in.getSigned(),
                 in.getSigned(),
@@ -95,6 +97,7 @@ public record Checkpoint(
                 EpochJson.routing(in.getBytes()),
                 in.getList(Parked::read),
                 whole ? Missing.NONE : new Missing(in.getVarint(), in.getVarint()),
-                whole ? 0 : in.getVarint());
+                whole ? 0 : in.getVarint(),
+                format <= BEFORE_ARRIVALS ? Arrived.NONE : Arrived.read(in));
     }
 }

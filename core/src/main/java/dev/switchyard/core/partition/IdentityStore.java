@@ -29,6 +29,11 @@ public interface IdentityStore extends IdentityLookup {
     /** Allows it to forget the generations whose {@code keepThrough} is less than this count. It may keep them longer. */
     void forget(long served, long logTimeS);
 
+    /** Whether it has forgotten the identities up to that index. To say no only costs look-ups. */
+    default boolean hasForgotten(long index) {
+        return false;
+    }
+
     /**
      * Says that no release before 0.3 has run since this log time. Those stored no times with identities, so the first
      * such call is what bounds the times of all that they held or forgot.

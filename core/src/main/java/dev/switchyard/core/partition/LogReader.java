@@ -36,6 +36,7 @@ public final class LogReader {
     private long lastBackfill;
 
     private long servedAtSplit;
+    private Arrived arrived;
     private Routing routing;
 
     public LogReader(Settings settings, Checkpoint from) {
@@ -51,6 +52,7 @@ public final class LogReader {
         timeS = from.timeS();
         served = from.served();
         servedAtSplit = from.servedAtSplit();
+        arrived = from.arrived();
         routing = from.routing();
         parked = new ParkedEvents(from, keptBytes);
     }
@@ -61,7 +63,13 @@ public final class LogReader {
             throw new IllegalStateException("entry " + entryIndex + " follows " + index);
         }
         index = entryIndex;
-        if (entry instanceof Barrier) {
+        if (entry instanceof Barrier read) {
+            Arrival arrival = read.arrival();
+            if (arrival != null
+                    && arrival.logs() == routing.logs(settings)
+                    && arrival.position() > arrived.positionIn(arrival.backup())) {
+                arrived = arrived.after(arrival, entryIndex);
+            }
             barrier = entryIndex;
             nextBatch = 0;
             return true;
@@ -106,7 +114,16 @@ public final class LogReader {
 
     Checkpoint checkpoint() {
         return new Checkpoint(
-                index, barrier, nextBatch, timeS, served, routing, parked.held(), parked.missing(), servedAtSplit);
+                index,
+                barrier,
+                nextBatch,
+                timeS,
+                served,
+                routing,
+                parked.held(),
+                parked.missing(),
+                servedAtSplit,
+                arrived);
     }
 
     public long index() {
@@ -132,6 +149,10 @@ public final class LogReader {
 
     long servedAtSplit() {
         return servedAtSplit;
+    }
+
+    Arrived arrived() {
+        return arrived;
     }
 
     long served() {

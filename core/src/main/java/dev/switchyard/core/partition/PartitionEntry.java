@@ -18,15 +18,18 @@ public sealed interface PartitionEntry {
     /** A barrier of a release that stores times with its identities. */
     int DATING_BARRIER_FORMAT = 3;
 
+    /** A barrier with an {@link Arrival}. */
+    int ARRIVAL_FORMAT = 4;
+
     Bytes encode();
 
     static PartitionEntry decode(Bytes bytes) {
         int format = new Decoder(bytes).getByte();
         boolean backfills = format == BACKFILL_FORMAT;
-        boolean dating = format == DATING_BARRIER_FORMAT;
+        boolean dating = format == DATING_BARRIER_FORMAT || format == ARRIVAL_FORMAT;
         Decoder in = new Decoder(bytes).expectFormat(backfills || dating ? format : FORMAT, "a partition entry");
         if (in.getBoolean()) {
-            return new Barrier(in.getFixed(), !dating);
+            return new Barrier(in.getFixed(), !dating, format == ARRIVAL_FORMAT ? Arrival.read(in) : null);
         }
         return new Batch(
                 in.getVarint(),
@@ -55,19 +58,26 @@ public sealed interface PartitionEntry {
                 : entry;
     }
 
-    /** Voids every batch that was judged without knowing the log up to here. */
-    record Barrier(long nonce, boolean ofOlderRelease) implements PartitionEntry {
+    /**
+     * Voids every batch that was judged without knowing the log up to here.
+     *
+     * @param arrival identities from an earlier cluster, which is what such a batch did not know
+     */
+    record Barrier(
+            long nonce, boolean ofOlderRelease, @Nullable Arrival arrival) implements PartitionEntry {
         public Barrier(long nonce) {
-            this(nonce, false);
+            this(nonce, false, null);
+        }
+
+        public Barrier(Arrival arrival) {
+            this(0, false, arrival);
         }
 
         @Override
         public Bytes encode() {
-            return new Encoder()
-                    .putByte(ofOlderRelease ? FORMAT : DATING_BARRIER_FORMAT)
-                    .putBoolean(true)
-                    .putFixed(nonce)
-                    .bytes();
+            int format = arrival != null ? ARRIVAL_FORMAT : ofOlderRelease ? FORMAT : DATING_BARRIER_FORMAT;
+            Encoder out = new Encoder().putByte(format).putBoolean(true).putFixed(nonce);
+            return (arrival == null ? out : arrival.write(out)).bytes();
         }
     }
 

@@ -44,7 +44,7 @@ public final class PartitionState {
     private final Fingerprints scratch = new Fingerprints();
     private final TreeMap<Long, Long> unrecorded = new TreeMap<>();
     private @Nullable PartitionLeader leader;
-    private long keepThrough;
+    private long keepThrough = Long.MIN_VALUE;
     private long checkpointedBytes;
     private long trimS;
     private long lastEventsIndex;
@@ -122,6 +122,9 @@ public final class PartitionState {
         rehearsable = false;
         if (entry instanceof PartitionEntry.Barrier barrier && !barrier.ofOlderRelease()) {
             identities.olderReleaseStoppedBy(beforeS);
+            if (barrier.arrival() != null && reader.arrived().lastIndex() == index) {
+                remember(index, barrier.arrival().identities());
+            }
         }
         if (valid && entry instanceof Batch batch) {
             rehearsable = batch.events().events().length() >= LEAST_REHEARSED_BYTES;
@@ -130,9 +133,11 @@ public final class PartitionState {
             if (!batch.events().events().isEmpty() || !batch.parked().isEmpty()) {
                 dueS = Math.max(dueS, settings.sealsAtS(Window.containing(settings.smallestS(), batch.latestS() - 1)));
             }
-            // Served seconds never outrun log time, so this is also strictly past both horizons in log time.
-            long aheadS = Math.max(0, batch.latestS() - beforeS);
-            keepThrough = Math.max(keepThrough, served + aheadS + settings.latenessS() + 1);
+            if (lastEventsIndex == index) {
+                // Served seconds never outrun log time, so this is also strictly past both horizons in log time.
+                long aheadS = Math.max(0, batch.latestS() - beforeS);
+                keepThrough = Math.max(keepThrough, served + aheadS + settings.latenessS() + 1);
+            }
             trimS = Math.max(trimS, batch.trimS());
             if (settings.flushesBetween(beforeS, reader.timeS())) {
                 checkpoint(index);
@@ -177,9 +182,40 @@ public final class PartitionState {
         identities.add(known == null ? scratch : known, earliestS, batch.latestS());
     }
 
+    private void remember(long index, CarriedIdentities carried) {
+        lastEventsIndex = index;
+        keepThrough = Math.max(keepThrough, reader.served() + carried.leftS());
+        if (!identities.covers(index)) {
+            Fingerprints all = new Fingerprints();
+            carried.addTo(all);
+            identities.add(all, Long.MIN_VALUE, carried.latestS());
+        }
+    }
+
+    public Arrived arrived() {
+        return reader.arrived();
+    }
+
+    /** Of the earlier clusters whose identities it still remembers. */
+    public List<KeySeeds> carriedKeys() {
+        return identities.hasForgotten(arrived().lastIndex())
+                ? List.of()
+                : arrived().keys();
+    }
+
+    /** An index at which a generation has closed with every identity so far; -1 until the next one has. */
+    public long allIdentitiesThrough() {
+        return lastEventsIndex <= closedIndex ? closedIndex : -1;
+    }
+
+    /** See {@link Checkpoint#served}. */
+    public long served() {
+        return reader.served();
+    }
+
     private void closeGeneration(long index) {
         identities.closeGeneration(index, keepThrough, reader.timeS());
-        keepThrough = 0;
+        keepThrough = Long.MIN_VALUE;
         closedIndex = index;
     }
 
@@ -200,7 +236,7 @@ public final class PartitionState {
             return null;
         }
         Routing routing = all.through(split).prunedAt(split.sinceS(), settings);
-        return new Inheritance(Checkpoint.ofNewLog(split, reader.servedAtSplit(), routing), closedIndex);
+        return new Inheritance(Checkpoint.ofNewLog(split, reader.servedAtSplit(), routing, arrived()), closedIndex);
     }
 
     private void checkpoint(long index) {
@@ -330,7 +366,14 @@ public final class PartitionState {
         follow();
         leader = new PartitionLeader(
                 reader,
-                () -> new Admission(settings, reader.routing().logs(settings), partition, key, identities, room),
+                () -> new Admission(
+                        settings,
+                        reader.routing().logs(settings),
+                        partition,
+                        key,
+                        identities,
+                        room,
+                        new EarlierKeys(this::carriedKeys)),
                 unrecordedBackfills().navigableKeySet(),
                 log,
                 nonce);

@@ -102,6 +102,6 @@ public final class Rehearsal {
     }
 
     private Admission admissionUnder(IdentityKey chosen) {
-        return new Admission(settings, logs, partition, chosen, identities, ParkingRoom.UNLIMITED);
+        return new Admission(settings, logs, partition, chosen, identities, ParkingRoom.UNLIMITED, EarlierKeys.NONE);
     }
 }

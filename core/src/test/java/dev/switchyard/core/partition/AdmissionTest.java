@@ -8,9 +8,11 @@ import dev.switchyard.core.Log;
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Settings;
@@ -42,6 +44,12 @@ class AdmissionTest {
         final Set<String> all = new HashSet<>();
         private final Set<String> claims = new HashSet<>();
 
+        private static List<String> stored(Fingerprints identities) {
+            return IntStream.range(0, identities.size())
+                    .mapToObj(i -> identities.high(i) + "/" + (int) identities.low(i))
+                    .toList();
+        }
+
         @Override
         public boolean covers(long index) {
             return false;
@@ -49,12 +57,12 @@ class AdmissionTest {
 
         @Override
         public void add(Fingerprints identities, long earliestS, long latestS) {
-            all.addAll(RandomEvents.listed(identities));
+            all.addAll(stored(identities));
         }
 
         @Override
         public @Nullable Search find(Fingerprints identities, boolean[] found, @Nullable Search finished) {
-            List<String> listed = RandomEvents.listed(identities);
+            List<String> listed = stored(identities);
             for (int i = 0; i < listed.size(); i++) {
                 found[i] = all.contains(listed.get(i));
             }
@@ -63,10 +71,10 @@ class AdmissionTest {
 
         @Override
         public void claim(Fingerprints identities, boolean[] wanted, boolean[] found) {
-            List<String> listed = RandomEvents.listed(identities);
+            List<String> listed = stored(identities);
             for (int i = 0; i < listed.size(); i++) {
                 String identity = listed.get(i);
-                found[i] = all.contains(identity) || (wanted[i] ? !claims.add(identity) : claims.contains(identity));
+                found[i] = found[i] || (wanted[i] ? !claims.add(identity) : claims.contains(identity));
             }
         }
 
@@ -325,6 +333,45 @@ class AdmissionTest {
         assertThat(replies.get(0).get(0)).isEqualTo(Verdict.DUPLICATE);
         assertThat(replies.get(1).outcome()).isEqualTo(Verdicts.Outcome.NO_ROOM);
         assertThat(atFollower.all).hasSize(1);
+    }
+
+    @Test
+    void anIdentityFromAnEarlierClusterIsADuplicateAlsoIfItArrivesWhileItsResendIsInFlight() {
+        long time = EventFormat.nanos(NOW_S - 1, 0);
+        Arrival arrival = new Arrival(7, 100, 1, carried(at(time)));
+        List<Verdicts> replies = new ArrayList<>();
+        leader.submit(at(time), Intake.LIVE, NOW_S * 1000, 1, replies::add);
+        unapplied.append(new PartitionEntry.Barrier(arrival).encode(), () -> {});
+        settle();
+        settle();
+
+        leader.submit(at(time + 1, time), Intake.LIVE, NOW_S * 1000, 1, replies::add);
+        settle();
+
+        assertThat(replies.get(0).outcome()).isEqualTo(Verdicts.Outcome.IN_DOUBT);
+        assertThat(replies.get(1).codes()).containsExactly(Verdict.ACCEPTED.code(), Verdict.DUPLICATE.code());
+        assertThat(atFollower.all).hasSize(2);
+    }
+
+    @Test
+    void anArrivalThatIsRepeatedOrWasMeantForFewerLogsAddsNothing() {
+        List<Arrival> arrivals = List.of(
+                new Arrival(7, 100, 1, carried(at(1))),
+                new Arrival(7, 100, 1, carried(at(2))),
+                new Arrival(7, 200, 2, carried(at(3))));
+        arrivals.forEach(each -> unapplied.append(new PartitionEntry.Barrier(each).encode(), () -> {}));
+        settle();
+
+        assertThat(atFollower.all).hasSize(1);
+        assertThat(follower.arrived().positionIn(7)).isEqualTo(100);
+    }
+
+    private static CarriedIdentities carried(Bytes run) {
+        Fingerprints old = new Fingerprints();
+        new ScannedRun(new IdentityKey(5, 6)).scan(run, old);
+        Encoder out = new Encoder();
+        CarriedIdentities.putFingerprint(old.high(0), (int) old.low(0), out);
+        return new CarriedIdentities(List.of(new KeySeeds(5, 6)), -3600, NOW_S, out.bytes());
     }
 
     private static Bytes at(long... timesNanos) {

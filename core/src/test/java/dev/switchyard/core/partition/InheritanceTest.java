@@ -29,8 +29,8 @@ class InheritanceTest {
                 .withTick(SERVED_AT_SPLIT)
                 .withSplit(SETTINGS)
                 .routing();
-        Checkpoint late =
-                new Checkpoint(5, 0, 1, SERVED, SERVED, routing, List.of(), Checkpoint.Missing.NONE, SERVED_AT_SPLIT);
+        Checkpoint late = new Checkpoint(
+                5, 0, 1, SERVED, SERVED, routing, List.of(), Checkpoint.Missing.NONE, SERVED_AT_SPLIT, Arrived.NONE);
         NoIdentities store = new NoIdentities();
         var unused = new PartitionState(
                 SETTINGS,

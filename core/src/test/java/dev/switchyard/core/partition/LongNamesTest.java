@@ -32,7 +32,8 @@ class LongNamesTest {
             0,
             KEY,
             new AdmissionTest.Remembered(),
-            new ParkingRoom(Long.MAX_VALUE, () -> 0, () -> 0, () -> 0, tenant -> {}, madeToWait::add));
+            new ParkingRoom(Long.MAX_VALUE, () -> 0, () -> 0, () -> 0, tenant -> {}, madeToWait::add),
+            EarlierKeys.NONE);
     private long logTimeS = NOW_S;
     private int ids;
 

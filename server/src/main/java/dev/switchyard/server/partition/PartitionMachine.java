@@ -4,6 +4,7 @@ import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Inheritance;
 import dev.switchyard.core.partition.Intake;
+import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
@@ -32,6 +33,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -398,6 +400,21 @@ final class PartitionMachine implements ReplicatedMachine {
                     return state.routing().logs(node.settings()) > logs ? LogDues.UNKNOWN : state.dueS();
                 },
                 loop);
+    }
+
+    /** Asks on the loop, once no other replica can know more. */
+    <T> CompletableFuture<T> asLeader(BiFunction<PartitionState, DiskIdentityStore, T> question) {
+        return replica.confirmLeading()
+                .thenApplyAsync(
+                        confirmed -> {
+                            Open current = Objects.requireNonNull(open);
+                            return question.apply(current.state, current.identities);
+                        },
+                        loop);
+    }
+
+    CompletableFuture<Void> append(PartitionEntry entry) {
+        return replica.append(entry.encode());
     }
 
     /** Fails unless the log holds every event from this time on. */

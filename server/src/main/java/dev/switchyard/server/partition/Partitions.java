@@ -212,13 +212,12 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         if (heldBytes.get() > maxHeldBytes) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED));
         }
-        boolean full = shared.disk.isLow() || shared.link.isOnFullNode(GroupId.partition(partition));
         int bytes = events.length();
         heldBytes.addAndGet(bytes);
         long askedMs = Loop.nowMs();
         gauge.asked(partition, bytes);
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
-        machine.submit(events, full ? Intake.RESENDS_ONLY : intake, verdicts -> {
+        machine.submit(events, isFull(partition) ? Intake.RESENDS_ONLY : intake, verdicts -> {
             heldBytes.addAndGet(-bytes);
             if (verdicts.outcome() == Verdicts.Outcome.JUDGED) {
                 gauge.judged(Loop.nowMs() - askedMs);
@@ -226,6 +225,16 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             reply.complete(verdicts);
         });
         return reply;
+    }
+
+    /** Whether it has no room for new identities. */
+    boolean isFull(int partition) {
+        return shared.disk.isLow() || shared.link.isOnFullNode(GroupId.partition(partition));
+    }
+
+    /** For the slow reads of its replicas' files. */
+    Executor background() {
+        return background;
     }
 
     public boolean leads(int partition) {
@@ -275,7 +284,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return machine(partition).dueS(logs);
     }
 
-    private PartitionMachine machine(int partition) {
+    PartitionMachine machine(int partition) {
         return Objects.requireNonNull(machines.get(partition), "the log has moved");
     }
 

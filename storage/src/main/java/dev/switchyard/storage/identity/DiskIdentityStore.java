@@ -224,6 +224,11 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     }
 
     @Override
+    public boolean hasForgotten(long logIndex) {
+        return logIndex <= forgetting.extent().forgottenThrough();
+    }
+
+    @Override
     public void olderReleaseStoppedBy(long logTimeS) {
         forgetting.date(logTimeS);
         holdings = forgetting.holdings();

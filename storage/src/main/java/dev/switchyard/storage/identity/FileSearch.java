@@ -42,6 +42,10 @@ final class FileSearch implements IdentityLookup.Search {
         System.arraycopy(found, 0, hits, 0, hits.length);
     }
 
+    int identities() {
+        return hits.length;
+    }
+
     int size() {
         return reads.size();
     }

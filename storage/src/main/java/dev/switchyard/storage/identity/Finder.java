@@ -45,7 +45,10 @@ final class Finder {
     FileSearch find(Fingerprints identities, boolean[] found, @Nullable FileSearch finished) {
         Arrays.fill(found, 0, identities.size(), false);
         long searchedSerial = -1;
-        if (finished != null && finished.isComplete(volumes.retirements())) {
+        // A run gains or loses fingerprints if the keys of earlier clusters come or go while it waits.
+        if (finished != null
+                && finished.identities() == identities.size()
+                && finished.isComplete(volumes.retirements())) {
             report(finished, found);
             searchedSerial = finished.throughSerial();
         }

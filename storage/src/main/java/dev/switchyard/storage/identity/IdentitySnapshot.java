@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that make up a store's part of a snapshot. They may be thousands, so any thread may use it. Until it is
@@ -33,6 +34,12 @@ public final class IdentitySnapshot implements AutoCloseable {
             Files.createLink(flatFolder.resolve(file.getFileName()), file);
         }
         extent.write(flatFolder);
+    }
+
+    /** Reads the identities at that place, or at the next that has any; null if there are no more. */
+    public @Nullable IdentityPage page(IdentityPage.Place from) throws IOException {
+        writer.flush();
+        return IdentityPage.read(segments, from);
     }
 
     @Override

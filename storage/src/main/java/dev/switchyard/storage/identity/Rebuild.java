@@ -175,7 +175,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
     private static Segment join(List<Segment> group, SegmentWriter writer) throws IOException {
         Decoded all = new Decoded();
         EventTimes times = EventTimes.NONE;
-        long keepThrough = 0;
+        long keepThrough = Long.MIN_VALUE;
         long afterIndex = Long.MAX_VALUE;
         for (Segment part : group) {
             try (SegmentReader reader = new SegmentReader()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityLookup;
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -402,6 +404,44 @@ class LongMemoryTest {
 
             assertThat(store.find(asked, found, search)).isNull();
             assertThat(Model.count(found)).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void pagesHoldEveryIdentityOnceAndLeaveNoneOutWhenAnotherReplicaTakesOver() throws IOException {
+        try (DiskIdentityStore one = open("a", null, -1);
+                DiskIdentityStore other = open("b", null, -1)) {
+            fill(one, 1, 200_000);
+            fill(one, 200, 10);
+            model.replay(-1, other);
+            List<Model.Id> all = model.log.stream()
+                    .flatMap(entry -> entry.ids().stream())
+                    .map(id -> new Model.Id(id.high(), (int) id.low()))
+                    .toList();
+
+            List<Model.Id> read = pages(page -> one);
+            assertThat(read).hasSameSizeAs(all);
+            assertThat(Set.copyOf(read).containsAll(all)).isTrue();
+            assertThat(Set.copyOf(pages(page -> page < 2 || (page > 5 && page % 2 == 1) ? other : one))
+                            .equals(Set.copyOf(all)))
+                    .isTrue();
+        }
+    }
+
+    private List<Model.Id> pages(IntFunction<DiskIdentityStore> leader) throws IOException {
+        List<Model.Id> read = new ArrayList<>();
+        IdentityPage.Place place = IdentityPage.Place.START;
+        for (int number = 0; ; number++) {
+            try (IdentitySnapshot files = leader.apply(number).snapshot(model.lastClosed())) {
+                IdentityPage page = files.page(place);
+                if (page == null) {
+                    return read;
+                }
+                for (Decoder in = new Decoder(page.fingerprints()); in.hasMore(); ) {
+                    read.add(new Model.Id(in.getFixed(), in.getByte() | in.getMedium() << Byte.SIZE));
+                }
+                place = page.next();
+            }
         }
     }
 

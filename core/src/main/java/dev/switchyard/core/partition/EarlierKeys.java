@@ -1,0 +1,37 @@
+package dev.switchyard.core.partition;
+
+import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.ScannedRun;
+import dev.switchyard.protocol.Bytes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Has each event also looked up as the clusters that this one has moved from knew it. */
+final class EarlierKeys {
+    static final EarlierKeys NONE = new EarlierKeys(List::of);
+
+    private final Supplier<List<KeySeeds>> inUse;
+    private final Map<KeySeeds, IdentityKey> derived = new HashMap<>();
+
+    EarlierKeys(Supplier<List<KeySeeds>> inUse) {
+        this.inUse = inUse;
+    }
+
+    /** Appends the run's fingerprints once for each key. */
+    void fingerprint(Bytes run, Fingerprints into) {
+        for (KeySeeds key : inUse.get()) {
+            new ScannedRun(derived.computeIfAbsent(key, seeds -> new IdentityKey(seeds.high(), seeds.low())))
+                    .scan(run, into);
+        }
+    }
+
+    /** An event is found if it is under any key, and is claimed only under the cluster's own. */
+    static void fold(int events, int fingerprints, boolean[] found, boolean[] wanted) {
+        for (int i = events; i < fingerprints; i++) {
+            found[i % events] |= found[i];
+            wanted[i] = false;
+        }
+    }
+}
