@@ -5,7 +5,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ClusterApi;
-import dev.switchyard.server.audit.RestateReport;
+import dev.switchyard.core.restate.RestateReport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;

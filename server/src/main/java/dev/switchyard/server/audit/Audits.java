@@ -120,8 +120,13 @@ public final class Audits {
         WindowTables again = new WindowTables(window.sizeS());
         return ledger.adjustments()
                 .cut()
-                .thenApply(cut -> cut.requireCurrent(builds))
-                .thenCompose(cut -> replays.run(orders, again))
+                .thenCompose(cut -> {
+                    String outdated = cut.objectionTo(builds);
+                    if (outdated != null) {
+                        throw new Problem(503, outdated);
+                    }
+                    return replays.run(orders, again);
+                })
                 .thenApplyAsync(
                         fit -> {
                             if (!fit) {

@@ -36,11 +36,7 @@ final class Replays {
         this.pool = pool;
     }
 
-    /**
-     * Waits for the backfills so far to be recorded. Fails unless the log holds every event from that time on.
-     *
-     * @param passesHeld whether it leaves out the buckets that are held at an event on which the job fails
-     */
+    /** See {@link dev.switchyard.core.restate.RestateHost#prepare}. */
     CompletableFuture<Bytes> prepare(int partition, long fromS, boolean passesHeld) {
         return call(
                 partition, PREPARE, BACKFILL_PATIENCE.multipliedBy(3), new Preparation(partition, fromS, passesHeld));

@@ -3,6 +3,10 @@ package dev.switchyard.server.audit;
 import dev.switchyard.core.adjustment.LostCorrections;
 import dev.switchyard.core.adjustment.RestateOrder;
 import dev.switchyard.core.adjustment.StaleBackfills;
+import dev.switchyard.core.restate.KeptBuilds;
+import dev.switchyard.core.restate.Obstacle;
+import dev.switchyard.core.restate.RestateBounds;
+import dev.switchyard.core.restate.Restatement;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -15,6 +19,7 @@ import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.runtime.Pools;
+import dev.switchyard.transport.Futures;
 import dev.switchyard.transport.GroupCaller;
 import java.time.Instant;
 import java.util.List;
@@ -31,10 +36,9 @@ public final class RestateRoute implements AutoCloseable {
     /** Over a month of minutes. */
     private static final int MAX_WINDOWS = 50_000;
 
-    private final Restatement.Services node;
-    private final KeptBuilds keptBuilds;
+    private final RemoteRestating node;
     private final LongSupplier seenLogTimeS;
-    private final ExecutorService thread = Pools.start("restating", 1, Thread.MIN_PRIORITY);
+    private final ExecutorService thread;
     private final Semaphore turn = new Semaphore(1);
 
     /** @param seenLogTimeS a log time from no later than the arrival of a request that was just read */
@@ -45,9 +49,17 @@ public final class RestateRoute implements AutoCloseable {
             RemoteLedger ledger,
             GroupCaller caller,
             Executor pool) {
+        this(
+                RemoteRestating.blocking(settings, link, ledger, caller, pool),
+                seenLogTimeS,
+                Pools.start("restating", 1, Thread.MIN_PRIORITY));
+    }
+
+    /** @param thread runs the restatements, as the node's caller */
+    public RestateRoute(RemoteRestating node, LongSupplier seenLogTimeS, ExecutorService thread) {
+        this.node = node;
         this.seenLogTimeS = seenLogTimeS;
-        keptBuilds = new KeptBuilds(link, ledger.adjustments());
-        node = Restatement.Services.of(settings, link, ledger, caller, pool);
+        this.thread = thread;
     }
 
     public List<Route> routes() {
@@ -65,7 +77,7 @@ public final class RestateRoute implements AutoCloseable {
 
     private CompletableFuture<Response> lost(Request request) {
         String tenant = request.visibleTenant();
-        return node.ledger()
+        return node.ledger
                 .adjustments()
                 .cut()
                 .thenApply(cut -> Response.json(cut.unfinished().lost().stream()
@@ -78,7 +90,7 @@ public final class RestateRoute implements AutoCloseable {
     }
 
     private CompletableFuture<Response> spans() {
-        return node.ledger().adjustments().cut().thenApply(cut -> Response.json(cut.restated()));
+        return node.ledger.adjustments().cut().thenApply(cut -> Response.json(cut.restated()));
     }
 
     /** For a run that failed, and whose events the log no longer holds. Without it, exports would wait for ever. */
@@ -87,7 +99,7 @@ public final class RestateRoute implements AutoCloseable {
         long fromS = asked.startS();
         long untilS = asked.endS();
         long sentS = sentS(request);
-        RemoteAdjustments ledger = node.ledger().adjustments();
+        RemoteAdjustments ledger = node.ledger.adjustments();
         return ledger.cut()
                 .thenAccept(cut -> RestateBounds.requireAbandonable(
                         asked,
@@ -107,7 +119,8 @@ public final class RestateRoute implements AutoCloseable {
                                 "a later `restate` of these windows came first; run it again if it is still wanted");
                     }
                     return Response.json(cut.restated());
-                });
+                })
+                .exceptionallyCompose(RestateRoute::explained);
     }
 
     /** Never 0, which means undated. */
@@ -134,12 +147,7 @@ public final class RestateRoute implements AutoCloseable {
         Window span = new Window(untilS - fromS, fromS);
         boolean dryRun = request.flag("dry_run");
         long sentS = sentS(request);
-        return inTurn(() -> {
-            if (!dryRun) {
-                keptBuilds.keep(version, build);
-            }
-            return Restatement.run(node, span, version, build, dryRun, sentS);
-        });
+        return inTurn(() -> Restatement.run(node, span, version, build, dryRun, sentS));
     }
 
     /** For windows whose build fails on a backfill, or is gone. They cannot be restated while it waits. */
@@ -148,13 +156,13 @@ public final class RestateRoute implements AutoCloseable {
         String version = request.text("with");
         Build build = buildOf(version);
         return inTurn(() -> {
-            keptBuilds.handOver(span, version, build);
+            new KeptBuilds(node).handOver(span, version, build);
             return Map.of("version", version, "build", build.id());
         });
     }
 
     private Build buildOf(String version) {
-        Build build = node.link().builds().get(version);
+        Build build = node.builds().get(version);
         if (build == null) {
             throw new Problem(409, version + " is retired or was never deployed");
         }
@@ -175,7 +183,15 @@ public final class RestateRoute implements AutoCloseable {
             throw new Problem(409, "this node is restating already; try again when that is done");
         }
         return CompletableFuture.supplyAsync(() -> Response.json(work.get()), thread)
-                .whenComplete((response, failure) -> turn.release());
+                .whenComplete((response, failure) -> turn.release())
+                .exceptionallyCompose(RestateRoute::explained);
+    }
+
+    private static CompletableFuture<Response> explained(Throwable failure) {
+        return CompletableFuture.failedFuture(
+                Futures.cause(failure) instanceof Obstacle obstacle
+                        ? new Problem(obstacle.isRefusal() ? 409 : 503, String.valueOf(obstacle.getMessage()))
+                        : failure);
     }
 
     private long boundary(Request request, String name) {

@@ -3,6 +3,7 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
@@ -62,7 +63,7 @@ final class AdjustmentQuestions {
     }
 
     /** A window that is due counts as a restatement that has not finished, so that exports wait for it. */
-    private static RemoteAdjustments.Cut cutOf(LedgerReads reads) {
+    private static Cut cutOf(LedgerReads reads) {
         AdjustmentView view = reads.adjustments();
         List<StaleBackfills.Stale> stale = reads.staleBackfills();
         List<StaleBackfills.Stale> due =
@@ -70,7 +71,7 @@ final class AdjustmentQuestions {
         Stream<RestatedSpan> unfinished = due.stream()
                 .map(each ->
                         new RestatedSpan(each.window().startS(), each.window().endS(), 0, false));
-        return new RemoteAdjustments.Cut(
+        return new Cut(
                 view.newest(),
                 IntStream.range(0, reads.logs()).mapToObj(view::cursor).toList(),
                 Stream.concat(new RestatedSpans(view.store()).all().stream(), unfinished)

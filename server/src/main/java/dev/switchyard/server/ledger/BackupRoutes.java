@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.History;
@@ -59,7 +60,7 @@ public final class BackupRoutes {
                         .thenCompose(history -> adjustments.cut().thenApply(cut -> start(history, cut, duesS))));
     }
 
-    private Response start(Optional<History> found, RemoteAdjustments.Cut cut, List<Long> duesS) {
+    private Response start(Optional<History> found, Cut cut, List<Long> duesS) {
         History history = found.orElseThrow(
                 () -> new Problem(409, "this cluster has no history yet: it awaits a restore, or is still starting"));
         long sealedS = history.newest().sealedThroughS();

@@ -3,65 +3,20 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
-import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.adjustment.InvoiceStanding;
-import dev.switchyard.core.adjustment.RestateRuns;
-import dev.switchyard.core.adjustment.RestatedSpan;
-import dev.switchyard.core.adjustment.Restaters;
-import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.adjustment.Unfinished;
-import dev.switchyard.core.backup.Era;
-import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
-import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.runtime.Loop;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Offers adjustments to the ledger and reads them, from any node. Reads are linearizable. */
 public final class RemoteAdjustments {
-    /**
-     * The adjustments at one moment.
-     *
-     * @param cursors by partition, which backfills are among them
-     * @param leastBuilds by patched version, the oldest build whose adjustments are taken
-     * @param due the sealed windows whose backfills are stale
-     * @param epoch the ledger's newest
-     * @param inheritedPosition the adjustments up to it came from a backup
-     */
-    public record Cut(
-            long newest,
-            List<BackfillCursor> cursors,
-            List<RestatedSpan> restated,
-            Map<String, String> leastBuilds,
-            List<StaleBackfills.Stale> due,
-            long epoch,
-            Unfinished unfinished,
-            List<RestateRuns.Run> runs,
-            List<Restaters.Span> restaters,
-            long inheritedPosition) {
-        Era.Corrections corrections() {
-            return new Era.Corrections(inheritedPosition, restaters);
-        }
-
-        /** A node's own copy of the builds may be old. */
-        public Cut requireCurrent(Map<String, String> builds) {
-            if (Build.isAnyOlder(builds, leastBuilds)) {
-                throw new Problem(
-                        503,
-                        "a patch has replaced " + String.join(" or ", builds.values()) + ", which this node was using");
-            }
-            return this;
-        }
-    }
-
     record PageQuery(long afterPosition, @Nullable String tenant, int limit) {}
 
     private final LedgerCalls calls;

@@ -1,6 +1,7 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.feed.Feed;
+import dev.switchyard.core.feed.Worker;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
@@ -15,11 +16,12 @@ import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.transport.RpcException;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link Replay} from one partition's retained log. It lives on the partition's loop. */
-final class Recomputation implements Feed.Sink {
+public final class Recomputation implements Feed.Sink {
     private static final long TICK_WAIT_MS = 100;
 
     private final long asOfS;
@@ -30,9 +32,10 @@ final class Recomputation implements Feed.Sink {
     private final CompletableFuture<Bytes> result;
 
     private Recomputation(
-            LocalLog source,
-            WorkerProcess worker,
+            Feed.Source source,
+            Worker worker,
             Replay replay,
+            long attempt,
             Checkpoint from,
             long asOfS,
             CompletableFuture<Bytes> result) {
@@ -41,17 +44,29 @@ final class Recomputation implements Feed.Sink {
         share = replay.rows();
         rows = new WindowTables(replay.grainS());
         this.result = result;
-        Task task = new Task(
-                Lane.owner(replay.version()),
-                replay.partition(),
-                from.timeS(),
-                ThreadLocalRandom.current().nextLong(),
-                replay.scope());
+        Task task = new Task(Lane.owner(replay.version()), replay.partition(), from.timeS(), attempt, replay.scope());
         feed = new Feed(source, worker, task, this);
     }
 
     /** Completes the result with encoded {@link WindowTables}. Completing it from outside stops the work. */
     static void start(LocalLog source, WorkerProcess worker, Replay replay, CompletableFuture<Bytes> result) {
+        start(
+                source,
+                worker,
+                replay,
+                ThreadLocalRandom.current().nextLong(),
+                task -> source.loop().after(TICK_WAIT_MS, task),
+                result);
+    }
+
+    /** @param later runs a task on the source's loop, a little later */
+    public static void start(
+            Feed.Source source,
+            Worker worker,
+            Replay replay,
+            long attempt,
+            Executor later,
+            CompletableFuture<Bytes> result) {
         try {
             Checkpoint from = checkpointBefore(
                     source.state(), replay.partition(), replay.scope().window().startS());
@@ -63,28 +78,28 @@ final class Recomputation implements Feed.Sink {
                 result.complete(new WindowTables(replay.grainS()).encode());
                 return;
             }
-            Recomputation recomputation = new Recomputation(source, worker, replay, from, asOfS, result);
-            recomputation.startOnceLogged(source, from);
+            Recomputation recomputation = new Recomputation(source, worker, replay, attempt, from, asOfS, result);
+            recomputation.startOnceLogged(source, from, later);
         } catch (RpcException e) {
             result.completeExceptionally(e);
         }
     }
 
     /** Its feed reads the stored log, and hears of no later entry. */
-    private void startOnceLogged(LocalLog source, Checkpoint from) {
+    private void startOnceLogged(Feed.Source source, Checkpoint from, Executor later) {
         if (result.isDone()) {
             return;
         }
         if (source.state().timeS() < asOfS) {
-            source.loop().after(TICK_WAIT_MS, () -> startOnceLogged(source, from));
+            later.execute(() -> startOnceLogged(source, from, later));
         } else {
-            result.whenCompleteAsync((block, error) -> feed.close(), source.loop());
+            result.whenCompleteAsync((block, error) -> feed.close(), source::onLoop);
             feed.start(from);
         }
     }
 
     /** Before a window opens, its events can only be parked, and a checkpoint holds those. */
-    static Checkpoint checkpointBefore(PartitionState state, int partition, long windowStartS) {
+    public static Checkpoint checkpointBefore(PartitionState state, int partition, long windowStartS) {
         Checkpoint from = state.checkpointOrStartFor(Math.max(0, windowStartS - 1));
         if (from == null) {
             throw new RpcException(
@@ -118,7 +133,8 @@ final class Recomputation implements Feed.Sink {
 
     @Override
     public void failed(WorkerReport.@Nullable Stuck stuck) {
-        result.completeExceptionally(new IllegalStateException(
+        result.completeExceptionally(new RpcException(
+                RpcException.Kind.FAILED,
                 stuck == null
                         ? "its worker died, or the log was trimmed meanwhile"
                         : "the job fails on event " + stuck.id() + " of " + stuck.tenant() + ": " + stuck.error()));

@@ -1,4 +1,4 @@
-package dev.switchyard.server.audit;
+package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.Adjustment;
 import java.math.BigDecimal;

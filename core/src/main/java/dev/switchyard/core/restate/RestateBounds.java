@@ -1,4 +1,4 @@
-package dev.switchyard.server.audit;
+package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.Restaters;
@@ -6,7 +6,6 @@ import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.server.http.Problem;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which windows a restatement takes. A period's total comes from its largest, so it lacks one that covers only part of those. */
-final class RestateBounds {
+public final class RestateBounds {
     private RestateBounds() {}
 
     /** The windows that lie partly in the span, smallest first. */
@@ -51,8 +50,7 @@ final class RestateBounds {
             innerUntilS = cut.endS() > span.endS() ? Math.min(innerUntilS, cut.startS()) : innerUntilS;
         }
         String why = objection.apply(wider);
-        throw new Problem(
-                409,
+        throw Obstacle.refused(
                 "the span holds only part of %s, so an invoice for all of that window would lack the correction. Restate %s%s%s"
                         .formatted(
                                 harmed.get(harmed.size() - 1),
@@ -95,13 +93,11 @@ final class RestateBounds {
      *
      * @param awaited the unsealed windows whose backfills are stale
      */
-    static void requireAbandonable(Window span, List<RestatedSpan> restated, List<Window> awaited) {
+    public static void requireAbandonable(Window span, List<RestatedSpan> restated, List<Window> awaited) {
         for (Window window : awaited) {
             if (holds(span, window)) {
-                throw new Problem(
-                        409,
-                        window
-                                + " is not sealed yet, and a recompute will put its backfills right; end the span before it");
+                throw Obstacle.refused(window
+                        + " is not sealed yet, and a recompute will put its backfills right; end the span before it");
             }
         }
         List<RestatedSpan> met = restated.stream()
@@ -109,11 +105,8 @@ final class RestateBounds {
                 .toList();
         if (!met.isEmpty()
                 && met.stream().allMatch(each -> each.fromS() < span.startS() || each.untilS() > span.endS())) {
-            throw new Problem(
-                    409,
-                    "only a whole span can be abandoned: "
-                            + RestatedSpan.unfinished(
-                                    met.get(0).fromS(), met.get(0).untilS()));
+            throw Obstacle.refused("only a whole span can be abandoned: "
+                    + RestatedSpan.unfinished(met.get(0).fromS(), met.get(0).untilS()));
         }
     }
 

@@ -1,4 +1,4 @@
-package dev.switchyard.server.audit;
+package dev.switchyard.core.restate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

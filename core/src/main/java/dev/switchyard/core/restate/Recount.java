@@ -1,7 +1,8 @@
-package dev.switchyard.server.audit;
+package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -20,11 +21,6 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.server.http.Problem;
-import dev.switchyard.server.ledger.RemoteAdjustments;
-import dev.switchyard.server.ledger.RowSink;
-import dev.switchyard.server.partition.Replay;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,15 +28,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds how some sealed windows, computed again by one build, differ from their adjusted totals. Rows and adjustments from a
- * backup stay as they are, since their events are not here. It blocks its thread.
+ * backup stay as they are, since their events are not here.
  */
 final class Recount {
     private static final int LEAST_ADJUSTMENT_BYTES = 24 << 20;
@@ -48,9 +44,8 @@ final class Recount {
     /** Some rows of the windows within {@code span}, which is itself none. */
     record Piece(Window span, BucketSet buckets, RowShare rows) {}
 
-    private final Restatement.Services node;
+    private final RestateHost node;
     private final Settings settings;
-    private final RemoteAdjustments adjustments;
     private final List<Long> sizesS;
     private final String version;
     private final Build build;
@@ -63,12 +58,7 @@ final class Recount {
     /**
      * @param mended if set, only the backfills of these meters are computed again. The windows' own rows are taken as they are.
      */
-    Recount(
-            Restatement.Services node,
-            List<Long> sizesS,
-            String version,
-            Build build,
-            @Nullable Predicate<String> mended) {
+    Recount(RestateHost node, List<Long> sizesS, String version, Build build, @Nullable Predicate<String> mended) {
         onlyBackfills = mended != null;
         meters = mended == null ? meter -> true : mended;
         this.sizesS = sizesS;
@@ -76,7 +66,6 @@ final class Recount {
         this.version = version;
         this.build = build;
         settings = node.settings();
-        adjustments = node.ledger().adjustments();
     }
 
     void requireSealed(Window span) {
@@ -85,32 +74,27 @@ final class Recount {
         }
     }
 
-    /** By each window's place in the list. Throws {@link RowSink.TooLarge} if they pass the limit of a piece. */
+    /** By each window's place in the list. Throws {@link RestateHost.TooLarge} if they pass the limit of a piece. */
     private Map<Integer, List<Bytes>> sealedRows(List<Window> windows, Selection rows, RowShare share) {
         Map<Integer, List<Bytes>> found = new HashMap<>();
-        RowSink sink = new RowSink() {
-            private long keptBytes;
-
-            @Override
-            public void add(int window, Bytes block) {
-                Bytes wanted = share.of(block);
-                keptBytes += wanted.length();
-                if (keptBytes > node.maxBytes()) {
-                    throw new TooLarge();
-                }
-                found.computeIfAbsent(window, added -> new ArrayList<>()).add(wanted);
+        long mostBytes = node.limits().pieceBytes();
+        long[] keptBytes = {0};
+        ObjIntConsumer<Bytes> keep = (block, window) -> {
+            Bytes wanted = share.of(block);
+            keptBytes[0] += wanted.length();
+            if (keptBytes[0] > mostBytes) {
+                throw new RestateHost.TooLarge();
             }
-
-            @Override
-            public long limitBytes() {
-                return share.equals(RowShare.ALL) ? node.maxBytes() : Long.MAX_VALUE;
-            }
+            found.computeIfAbsent(window, added -> new ArrayList<>()).add(wanted);
         };
         if (!windows.isEmpty()) {
-            node.ledger()
-                    .read(windows.get(0), windows.size(), rows, sink)
-                    .join()
-                    .forEach(read -> requireSealed(read.rows()));
+            node.read(
+                            windows.get(0),
+                            windows.size(),
+                            rows,
+                            share.equals(RowShare.ALL) ? mostBytes : Long.MAX_VALUE,
+                            keep)
+                    .forEach(this::requireSealed);
         }
         return found;
     }
@@ -118,7 +102,7 @@ final class Recount {
     private void requireSealed(WindowRows read) {
         WindowHeader header = read.header();
         if (header == null || !header.sealed()) {
-            throw new Problem(409, read.window() + (read.expired() ? " has expired" : " is not sealed yet"));
+            throw Obstacle.refused(read.window() + (read.expired() ? " has expired" : " is not sealed yet"));
         }
         if (read.origin() == Origin.RESTORED) {
             restored.add(read.window());
@@ -126,8 +110,8 @@ final class Recount {
             incomplete.add(read.window());
         }
         if (!onlyBackfills && read.origin() != Origin.OWN && !isPartOfOwn(read.window())) {
-            throw new Problem(
-                    409, read.window() + " is from before this cluster was restored, so its events are not all here");
+            throw Obstacle.refused(
+                    read.window() + " is from before this cluster was restored, so its events are not all here");
         }
     }
 
@@ -140,9 +124,8 @@ final class Recount {
     }
 
     private Origin originOf(Window window) {
-        return node.ledger()
-                .window(window, Selection.NONE, Duration.ZERO)
-                .join()
+        return node.read(window, 1, Selection.NONE, 0, (block, first) -> {})
+                .get(0)
                 .origin();
     }
 
@@ -154,11 +137,11 @@ final class Recount {
     }
 
     /**
-     * Throws {@link RowSink.TooLarge} if the piece does not fit.
+     * Throws {@link RestateHost.TooLarge} if the piece does not fit.
      *
      * @param cutMeters hears of each differing member that is left out, since its meter's other members are not all here
      */
-    List<AdjustmentBlock> differences(Piece piece, RemoteAdjustments.Cut cut, Consumer<RowReader> cutMeters) {
+    List<AdjustmentBlock> differences(Piece piece, Cut cut, Consumer<RowReader> cutMeters) {
         Map<Window, List<AdjustmentBlock>> earlier = adjustmentsOf(piece, 0, cut.newest());
         WindowTables again = computeAgain(piece, cut);
         List<AdjustmentBlock> found = new ArrayList<>();
@@ -187,8 +170,8 @@ final class Recount {
                     found.add(block);
                     bytes += block.bytes();
                 }
-                if (bytes > node.maxBytes()) {
-                    throw new RowSink.TooLarge();
+                if (bytes > node.limits().pieceBytes()) {
+                    throw new RestateHost.TooLarge();
                 }
             }
         }
@@ -276,23 +259,14 @@ final class Recount {
     }
 
     /** With just the backfilled events that the cut's adjustments hold, so that both sides count the same events. */
-    private WindowTables computeAgain(Piece piece, RemoteAdjustments.Cut cut) {
-        List<Replay> replays = IntStream.range(0, cut.cursors().size())
-                .mapToObj(partition -> new Replay(
-                        partition,
-                        version,
-                        build,
-                        new Task.Scope(piece.span, piece.buckets, cut.cursors().get(partition), onlyBackfills),
-                        settings.sealsAtS(piece.span),
-                        settings.smallestS(),
-                        piece.rows,
-                        node.maxBytes()))
-                .toList();
-        WindowTables again = new WindowTables(settings.smallestS());
-        if (!node.replays().run(replays, again).join()) {
-            throw new RowSink.TooLarge();
-        }
-        return again;
+    private WindowTables computeAgain(Piece piece, Cut cut) {
+        return node.replay(
+                version,
+                build,
+                cut.cursors().stream()
+                        .map(cursor -> new Task.Scope(piece.span, piece.buckets, cursor, onlyBackfills))
+                        .toList(),
+                piece.rows);
     }
 
     Map<Window, List<AdjustmentBlock>> adjustmentsOf(Piece piece, long afterPosition, long throughPosition) {
@@ -311,14 +285,14 @@ final class Recount {
                     throughPosition,
                     null);
             for (long bytes = 0; left != null; ) {
-                AdjustmentSpan.Page page = adjustments.firstPage(left).join();
+                AdjustmentSpan.Page page = node.firstPage(left);
                 for (AdjustmentBlock block : page.blocks()) {
                     AdjustmentBlock wanted = block.narrowedTo(piece.rows.of(block.rows()));
                     found.add(wanted);
                     bytes += wanted.bytes();
                 }
-                if (bytes > Math.max(LEAST_ADJUSTMENT_BYTES, node.maxBytes())) {
-                    throw new RowSink.TooLarge();
+                if (bytes > Math.max(LEAST_ADJUSTMENT_BYTES, node.limits().pieceBytes())) {
+                    throw new RestateHost.TooLarge();
                 }
                 left = left.after(page);
             }

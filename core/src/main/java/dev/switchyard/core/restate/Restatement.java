@@ -1,15 +1,16 @@
-package dev.switchyard.server.audit;
+package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.adjustment.RestateOrder;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpans;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.restate.Recount.Piece;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.worker.Build;
@@ -17,15 +18,6 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.server.audit.Recount.Piece;
-import dev.switchyard.server.control.ClusterLink;
-import dev.switchyard.server.http.Problem;
-import dev.switchyard.server.ledger.PartlyRestored;
-import dev.switchyard.server.ledger.RemoteAdjustments;
-import dev.switchyard.server.ledger.RemoteLedger;
-import dev.switchyard.server.ledger.RowSink;
-import dev.switchyard.transport.Futures;
-import dev.switchyard.transport.GroupCaller;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,46 +25,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the sealed windows within a span again, and records how they differ from their adjusted totals. It works in
  * pieces, oldest first: some windows, and as many buckets, or rows of one bucket, as fit its memory. Each piece is right
- * by itself, so a run that fails half way is simply run again. It blocks its thread.
+ * by itself, so a run that fails half way is simply run again.
  */
-final class Restatement {
-    private static final int SMALLEST_WINDOWS_AT_ONCE = 64;
+public final class Restatement {
     private static final int MAX_PASSES = 5;
     private static final int MAX_LISTED = 1000;
 
-    /** The ledger stores them on its own thread, and windows wait meanwhile. */
-    private static final int BLOCKS_AT_ONCE = 2000;
-
-    /** @param maxBytes what the rows of one piece may take */
-    record Services(Settings settings, ClusterLink link, RemoteLedger ledger, Replays replays, long maxBytes) {
-        static Services of(
-                Settings settings, ClusterLink link, RemoteLedger ledger, GroupCaller caller, Executor pool) {
-            long maxBytes = Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 64);
-            return new Services(
-                    settings,
-                    link,
-                    ledger,
-                    new Replays(caller, pool),
-                    Long.getLong("switchyard.restateBytes", maxBytes));
-        }
-    }
-
-    private final Services node;
+    private final RestateHost node;
     private final Settings settings;
-    private final RemoteAdjustments adjustments;
     private final Recount recount;
     private final Window whole;
     private final String version;
@@ -94,7 +62,7 @@ final class Restatement {
 
     /** @param mended null unless it mends stale backfills; then the meters that it takes */
     private Restatement(
-            Services node,
+            RestateHost node,
             Window whole,
             String version,
             Build build,
@@ -106,25 +74,24 @@ final class Restatement {
         this.version = version;
         this.build = build;
         this.dryRun = dryRun;
-        settings = node.settings;
-        adjustments = node.ledger.adjustments();
+        settings = node.settings();
         recount = new Recount(node, marksSpan ? settings.windowsS() : List.of(whole.sizeS()), version, build, mended);
     }
 
     /** Computes only the backfills again, of that one window and those buckets. */
-    static void mend(Services node, StaleBackfills.Stale stale) {
-        Map<String, Build> deployed = node.link.builds();
+    static void mend(RestateHost node, StaleBackfills.Stale stale) {
+        Map<String, Build> deployed = node.builds();
         Map<String, String> used = new HashMap<>();
         for (StaleBackfills.Share share :
-                stale.menders(deployed, node.link.timeline().routing())) {
+                stale.menders(deployed, node.timeline().routing())) {
             Build build = deployed.get(share.version());
             if (build == null) {
-                throw new Problem(409, share.version() + " is retired");
+                throw Obstacle.refused(share.version() + " is retired");
             }
             new Restatement(node, stale.window(), share.version(), build, false, share.meters()).mend(stale);
             used.put(share.version(), build.id());
         }
-        node.ledger.adjustments().offer(stale.mended(used)).join();
+        node.offer(stale.mended(used));
     }
 
     private void mend(StaleBackfills.Stale stale) {
@@ -136,19 +103,23 @@ final class Restatement {
             }
         });
         if (leftOut != null) {
-            throw new Problem(409, leftOut + " has too many members to restate on this node");
+            throw Obstacle.refused(leftOut + " has too many members to restate on this node");
         }
     }
 
     /** @param sentS a log time from no later than the sending of the request */
-    static RestateReport run(Services node, Window asked, String version, Build build, boolean dryRun, long sentS) {
+    public static RestateReport run(
+            RestateHost node, Window asked, String version, Build build, boolean dryRun, long sentS) {
+        if (!dryRun) {
+            new KeptBuilds(node).keep(version, build);
+        }
         Function<Window, Restatement> of = span -> new Restatement(node, span, version, build, dryRun, null);
-        List<Restaters.Span> earlier = node.ledger.adjustments().cut().join().restaters();
+        List<Restaters.Span> earlier = node.cut().restaters();
         return of.apply(RestateBounds.widened(
                         asked,
                         build.id(),
                         earlier,
-                        node.settings,
+                        node.settings(),
                         span -> of.apply(span).objection() == null))
                 .run(earlier, sentS);
     }
@@ -166,16 +137,15 @@ final class Restatement {
             } else {
                 asARun(sentS, this::recordAll);
             }
-        } catch (CompletionException | Problem e) {
-            throw explained(Futures.cause(e));
+        } catch (Obstacle e) {
+            throw explained(e);
         }
         if (leftOut != null) {
-            throw new Problem(
-                    hasOffered ? 503 : 409,
-                    leftOut + " differs, and has too many members to restate on this node."
-                            + (hasOffered
-                                    ? " The rest is restated. Exports wait until you use a larger heap, or --abandon"
-                                    : ""));
+            String why = leftOut + " differs, and has too many members to restate on this node.";
+            throw hasOffered
+                    ? Obstacle.unsure(
+                            why + " The rest is restated. Exports wait until you use a larger heap, or --abandon")
+                    : Obstacle.refused(why);
         }
         Map<String, Long> windows = new LinkedHashMap<>();
         settings.windowsS()
@@ -194,21 +164,26 @@ final class Restatement {
     }
 
     private void asARun(long sentS, Runnable work) {
-        run = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        run = node.newId();
         try {
             offer(RestateOrder.dated(RestateRuns.beginning(run, whole, version, build.id(), !marksSpan), sentS));
             work.run();
             cut(); // If the run has lasted until now, the ledger has taken all that it offered.
         } finally {
-            adjustments
-                    .offer(RestateRuns.ending(run))
-                    .exceptionally(failure -> BackfillStanding.START)
-                    .join();
+            end();
+        }
+    }
+
+    private void end() {
+        try {
+            node.offer(RestateRuns.ending(run));
+        } catch (Obstacle e) {
+            // The next run of these windows ends it.
         }
     }
 
     private void offer(AdjustmentSlice slice) {
-        adjustments.offer(slice.ofRun(run)).join();
+        node.offer(slice.ofRun(run));
     }
 
     private void recordAll() {
@@ -222,7 +197,7 @@ final class Restatement {
 
     private void restateAll() {
         List<BucketSet> shares = List.of(BucketSet.ALL);
-        long stepS = Math.max(1, SMALLEST_WINDOWS_AT_ONCE * settings.smallestS() / settings.largestS())
+        long stepS = Math.max(1, node.limits().smallestWindows() * settings.smallestS() / settings.largestS())
                 * settings.largestS();
         for (long fromS = whole.startS(); fromS < whole.endS(); ) {
             long untilS = Math.min(whole.endS(), Window.containing(stepS, fromS).endS());
@@ -246,32 +221,30 @@ final class Restatement {
         }
     }
 
-    private RemoteAdjustments.Cut cut() {
-        RemoteAdjustments.Cut cut = adjustments.cut().join().requireCurrent(Map.of(version, build.id()));
+    private Cut cut() {
+        Cut cut = node.cut();
+        String outdated = cut.objectionTo(Map.of(version, build.id()));
+        if (outdated != null) {
+            throw Obstacle.unsure(outdated);
+        }
         if (run != 0 && cut.runs().stream().noneMatch(each -> each.id() == run)) {
-            throw new Problem(
-                    409, "another `restate` of these windows, with another build or --abandon, has taken over");
+            throw Obstacle.refused(
+                    "another `restate` of these windows, with another build or --abandon, has taken over");
         }
         return cut;
     }
 
-    private Problem explained(Throwable failure) {
+    private Obstacle explained(Obstacle failure) {
         if (hasOffered) {
-            return new Problem(
-                    503,
-                    failure.getMessage()
-                            + ". Some windows may be restated; run it again for the rest, which exports wait for");
+            return Obstacle.unsure(failure.getMessage()
+                    + ". Some windows may be restated; run it again for the rest, which exports wait for");
         }
-        return failure instanceof Problem problem ? problem : new Problem(503, String.valueOf(failure.getMessage()));
+        return failure;
     }
 
     /** Mending waits for no held bucket: a replay leaves out its unrecorded events, and no replaced build can record them. */
     private void check() {
-        RemoteAdjustments.Cut cut = cut();
-        IntStream.range(0, cut.cursors().size())
-                .mapToObj(partition -> node.replays.prepare(partition, whole.startS(), !marksSpan))
-                .toList()
-                .forEach(CompletableFuture::join);
+        node.prepare(cut().cursors().size(), whole.startS(), !marksSpan);
         recount.requireSealed(whole);
     }
 
@@ -280,17 +253,17 @@ final class Restatement {
         try {
             check();
             return null;
-        } catch (CompletionException | Problem e) {
-            return String.valueOf(Futures.cause(e).getMessage());
+        } catch (Obstacle e) {
+            return String.valueOf(e.getMessage());
         }
     }
 
     private boolean mayCut(Window window, List<Restaters.Span> earlier) {
-        if (new PartlyRestored(node.ledger, settings).followsItsParts(window).join()) {
+        if (node.followsItsParts(window)) {
             return true;
         }
         return RestateBounds.isRecomputedBy(
-                window, version, build.id(), earlier, new Recomputes(node.link.timeline(), settings));
+                window, version, build.id(), earlier, new Recomputes(node.timeline(), settings));
     }
 
     /** Returns the sets of buckets that turned out to fit, which the next span begins with. */
@@ -325,7 +298,7 @@ final class Restatement {
         String from = " from " + Instant.ofEpochSecond(bucket.span().startS()) + " on";
         Set<Long> meter = rows.distinctMeters();
         if (meter == null) {
-            throw new Problem(409, "the rows" + from + " do not fit in memory; use a node with a larger heap");
+            throw Obstacle.refused("the rows" + from + " do not fit in memory; use a node with a larger heap");
         }
         leftOut = cutMeters.get(meter.iterator().next()) + from;
         if (!dryRun) {
@@ -338,10 +311,7 @@ final class Restatement {
         try {
             restate(piece);
             return true;
-        } catch (RowSink.TooLarge | CompletionException e) {
-            if (!(Futures.cause(e) instanceof RowSink.TooLarge)) {
-                throw e;
-            }
+        } catch (RestateHost.TooLarge e) {
             return false;
         }
     }
@@ -349,7 +319,7 @@ final class Restatement {
     /** The ledger leaves out a difference that another adjustment has made wrong meanwhile, which takes another pass. */
     private void restate(Piece piece) {
         for (int pass = 0; pass < MAX_PASSES; pass++) {
-            RemoteAdjustments.Cut cut = cut();
+            Cut cut = cut();
             List<AdjustmentBlock> wanted = recount.differences(
                     piece,
                     cut,
@@ -362,17 +332,17 @@ final class Restatement {
                 return;
             }
         }
-        throw new Problem(503, "other adjustments of these windows keep arriving");
+        throw Obstacle.unsure("other adjustments of these windows keep arriving");
     }
 
     /** Returns those that the ledger now has. */
     private List<AdjustmentBlock> record(Piece piece, List<AdjustmentBlock> wanted, long seenPosition) {
         beginAPiece();
         AdjustmentSlice.Basis basis = AdjustmentSlice.Basis.restating(seenPosition, Map.of(version, build.id()));
-        for (int from = 0; from < wanted.size(); from += BLOCKS_AT_ONCE) {
-            List<AdjustmentBlock> some = wanted.subList(from, Math.min(wanted.size(), from + BLOCKS_AT_ONCE));
-            AdjustmentSlice.cut(
-                            basis, ThreadLocalRandom.current().nextLong(), some, Bytes.EMPTY, AdjustmentSlice.MAX_BYTES)
+        for (int from = 0; from < wanted.size(); from += node.limits().blocks()) {
+            List<AdjustmentBlock> some = wanted.subList(
+                    from, Math.min(wanted.size(), from + node.limits().blocks()));
+            AdjustmentSlice.cut(basis, node.newId(), some, Bytes.EMPTY, AdjustmentSlice.MAX_BYTES)
                     .forEach(this::offer);
         }
         Map<Window, List<AdjustmentBlock>> later = recount.adjustmentsOf(piece, seenPosition, Long.MAX_VALUE);

@@ -1,0 +1,95 @@
+package dev.switchyard.core.restate;
+
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.Cut;
+import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowRows;
+import dev.switchyard.core.rows.RowShare;
+import dev.switchyard.core.rows.WindowTables;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.Task;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+
+/** What restating needs of a cluster. A call returns once it is answered, or throws an {@link Obstacle}. */
+public interface RestateHost {
+    /**
+     * How much is done at once.
+     *
+     * @param pieceBytes what the rows of one piece may take
+     * @param smallestWindows of one piece, unless a largest window has more
+     * @param blocks of one offer. The ledger stores them on its own thread, and windows wait meanwhile.
+     */
+    record Limits(long pieceBytes, int smallestWindows, int blocks) {
+        public Limits(long pieceBytes) {
+            this(pieceBytes, 64, 2000);
+        }
+    }
+
+    /** A piece has too many rows, and must be split. */
+    final class TooLarge extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public TooLarge() {
+            super("it has too many rows", null, false, false);
+        }
+    }
+
+    Settings settings();
+
+    Limits limits();
+
+    /** This node's copy, which may be old. */
+    Timeline timeline();
+
+    /** Likewise, of each version that is not retired. */
+    Map<String, Build> builds();
+
+    /** Likewise, by the id that a restated span names. */
+    Map<String, Build> keptBuilds();
+
+    /** Asks control to keep a build for good. */
+    Outcome keepBuild(String version, String build);
+
+    /** Above 0, and unlike any other on any node. */
+    long newId();
+
+    Cut cut();
+
+    /** The ledger may leave it out. Returns how the slice's log stands afterwards. */
+    BackfillStanding offer(AdjustmentSlice slice);
+
+    AdjustmentSpan.Page firstPage(AdjustmentSpan span);
+
+    /**
+     * Reads consecutive windows, and returns them without their rows. Throws {@link TooLarge} past the limit.
+     *
+     * @param blocks gets the rows, each with its window's place among them
+     */
+    List<WindowRows> read(Window first, int count, Selection rows, long limitBytes, ObjIntConsumer<Bytes> blocks);
+
+    /** Whether a period that holds the window would have a restatement of its smaller ones, and lose no recompute by it. */
+    boolean followsItsParts(Window window);
+
+    /**
+     * Waits for the logs' backfills so far to be recorded. Fails unless each log holds every event from that time on.
+     *
+     * @param passesHeld whether it leaves out the buckets that are held at an event on which the job fails
+     */
+    void prepare(int logs, long fromS, boolean passesHeld);
+
+    /**
+     * Computes smallest windows again from the logs. Throws {@link TooLarge} if they pass the limit of a piece.
+     *
+     * @param scopes by log
+     */
+    WindowTables replay(String version, Build build, List<Task.Scope> scopes, RowShare rows);
+}
