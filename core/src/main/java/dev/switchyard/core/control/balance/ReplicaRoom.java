@@ -3,11 +3,16 @@ package dev.switchyard.core.control.balance;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.control.cluster.Placement;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.protocol.GroupId;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Which nodes have disk and memory for one more replica, once those that are on their way have arrived. */
 public final class ReplicaRoom {
@@ -18,6 +23,7 @@ public final class ReplicaRoom {
     private final Map<String, Long> arrivingBytes = new HashMap<>();
 
     private final Map<GroupId, Long> sizes = new HashMap<>();
+    private @Nullable Map<String, List<Member>> takersByZone;
 
     public ReplicaRoom(Roster roster, NodeReports census, long nowMs) {
         this.roster = roster;
@@ -55,6 +61,39 @@ public final class ReplicaRoom {
                 .filter(node -> census.up(node.name(), nowMs) != null)
                 .toList();
         return !others.isEmpty() && others.stream().noneMatch(node -> fits(group, node));
+    }
+
+    /** Whether a group has two replicas in one zone, and the balancer is about to move one of them to another. */
+    public boolean willSpread(GroupId group, String leader) {
+        List<Member> holders = roster.members(roster.nodesOf(group));
+        List<@Nullable String> zones = holders.stream().map(Member::zone).toList();
+        for (Member from : holders) {
+            if (from.zone() == null || Collections.frequency(zones, from.zone()) < 2) {
+                continue;
+            }
+            List<Member> others =
+                    holders.stream().filter(node -> !node.equals(from)).toList();
+            if (takersByZone().entrySet().stream()
+                    .filter(zone -> !zones.contains(zone.getKey()))
+                    .flatMap(zone -> zone.getValue().stream())
+                    .anyMatch(to -> Placement.overlap(to, others) < Placement.overlap(from, others)
+                            && !census.invitations().isPassedOver(to.name(), leader)
+                            && fits(group, to))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** With those that have only just come up, and so are not given work yet. */
+    private Map<String, List<Member>> takersByZone() {
+        if (takersByZone == null) {
+            takersByZone = roster.members().stream()
+                    .filter(node -> node.zone() != null)
+                    .filter(node -> census.up(node.name(), nowMs) != null && !roster.draining(node.name()))
+                    .collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.zone())));
+        }
+        return takersByZone;
     }
 
     /** It leaves slack, because the replica and its neighbours grow, and a node refuses events at its reserve. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param release that of the node that made this status
  * @param revision rises with every command, and tells control what the sender of the next one has seen
- * @param caughtUp whether every replica is current, so that it is safe to restart a node
+ * @param caughtUp whether every replica is current and in the zone where it belongs, so that it is safe to restart a node
  * @param degraded why this status may be old or partial, such as control having no leader; null if it is neither
  * @param warnings what an operator must see to, such as clocks that have jumped
  * @param rememberedSince an identity that was accepted from this log time on is a duplicate whatever its time

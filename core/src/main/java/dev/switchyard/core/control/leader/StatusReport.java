@@ -71,8 +71,9 @@ public record StatusReport(
         List<Status.Group> groups = roster.placement().keySet().stream()
                 .map(group -> group(group, leaders.get(group), room))
                 .toList();
-        boolean replicasCaughtUp =
-                degraded == null && timeline.timeS() > 0 && groups.stream().allMatch(group -> caughtUp(group, askedMs));
+        boolean replicasCaughtUp = degraded == null
+                && timeline.timeS() > 0
+                && groups.stream().allMatch(group -> caughtUp(group, room, askedMs));
         List<String> copying = replicasCaughtUp ? copyingRefusals() : List.of();
         List<Status.Node> nodes = nodes(groups);
         long certainSinceS = latestOfNodes(Heartbeat.Remembered::certainSinceS);
@@ -180,9 +181,10 @@ public record StatusReport(
                         groups.size() == 1 ? "" : ", or of " + (groups.size() - 1) + " more");
     }
 
-    private boolean caughtUp(Status.Group group, long askedMs) {
+    private boolean caughtUp(Status.Group group, ReplicaRoom room, long askedMs) {
         return group.leader() != null
                 && group.movingTo() == null
+                && !room.willSpread(group.group(), group.leader())
                 && group.replicas().stream()
                         .allMatch(replica -> replica.health() == Health.CURRENT
                                 && census.silentMs(replica.node(), nowMs) <= nowMs - askedMs);

@@ -79,6 +79,19 @@ class MembershipTest {
     }
 
     @Test
+    void aClusterWhoseZoneHasReturnedCatchesUpOnlyOnceItsReplicasAreApartAgain() {
+        Rig rig = new Rig(Rig.members(6, 3), 22);
+        rig.down.addAll(List.of("n0", "n3"));
+        rig.run(10);
+        rig.runUntil(() -> rig.status().caughtUp());
+
+        rig.down.clear();
+        rig.run(2);
+        rig.runUntil(() -> rig.status().caughtUp());
+        assertZonesDiffer(rig);
+    }
+
+    @Test
     void theClusterHasNotCaughtUpWhileANodeLacksTheRefusalsOfOneThatIsUp() {
         Rig rig = new Rig(Rig.members(4, 0), 3);
         rig.awaitsRefusalsOf.put("n0", List.of("n1"));
