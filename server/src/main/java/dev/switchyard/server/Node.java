@@ -252,6 +252,8 @@ public final class Node implements AutoCloseable {
         routes.add(new AdjustedRowsRoute(ledger, settings).route(reads));
         keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port, connections);
+        // Last, so that it comes first: meanwhile the node still answers what it has begun.
+        parts.push(host::handOverLeaders);
     }
 
     private void lock(Path data) throws IOException {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param self its name and advertised address; a node that control does not know joins the cluster
  * @param bindHost the interface to listen on
  * @param seeds peer addresses to ask, besides the founders'
- * @param found whether to create the founding replicas: only on a founder's very first start
+ * @param found whether to found the cluster if no founder has ever been in it
  * @param tlsFolder holds {@code ca.pem}, {@code node.pem} and {@code node.key}; null without TLS
  * @param clockOffset added to the wall clock, for skew tests
  */

@@ -18,11 +18,11 @@ class ChaosTest {
                 "--nodes=3",
                 "--rate=300",
                 "--for=1s",
-                "--faults=kill_all,freeze,one_way_cut,old_disk_alone,empty_disk,torn_logs");
+                "--faults=kill_all,freeze,one_way_cut,old_disk_alone,empty_disk,torn_logs,full_disks");
 
         JsonNode report = chaos.exits(0).json();
         assertThat(report.get("broken")).isEmpty();
-        assertThat(report.get("faults")).hasSize(6);
+        assertThat(report.get("faults")).hasSize(7);
         assertThat(report.at("/checked/events").asLong()).isPositive();
         assertThat(report.at("/checked/backfilled").asLong()).isPositive();
         assertThat(report.at("/checked/commands_done").asLong()).isPositive();

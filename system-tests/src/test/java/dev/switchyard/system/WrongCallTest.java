@@ -1,6 +1,7 @@
 package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.switchyard.cli.local.Ports;
 import dev.switchyard.core.control.cluster.Tokens;
@@ -108,9 +109,16 @@ class WrongCallTest {
     }
 
     @Test
-    void foundIsRefusedOnAFolderThatWasUsed() {
+    void aDataFolderWithAnEmojiInItsPathIsRefusedByName() {
+        assumeTrue("UTF-8".equals(System.getProperty("sun.jnu.encoding")), "this locale cannot name the folder");
+        Path folder = temp.resolve("usage \uD83D\uDCC1");
         init("--no-tls").exits(0);
-        assertThat(node("--no-tls", "--found").exits(1).stderr()).contains("is not empty");
+        assertThat(Cli.run("up", "--dir", folder).exits(2).stderr()).contains("emoji");
+        assertThat(Cli.run("node", "a", "--no-tls", "--charter", charter(), "--data", folder)
+                        .exits(2)
+                        .stderr())
+                .contains("emoji");
+        assertThat(folder).doesNotExist();
     }
 
     private Path charter() {

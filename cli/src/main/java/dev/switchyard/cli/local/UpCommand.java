@@ -7,6 +7,7 @@ import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
 import dev.switchyard.cli.local.ClusterFolder.NodeEntry;
 import dev.switchyard.cli.setup.ClockOffset;
+import dev.switchyard.cli.setup.DataFolders;
 import dev.switchyard.cli.setup.FirstJobOptions;
 import dev.switchyard.cli.setup.Founding;
 import dev.switchyard.cli.setup.Members;
@@ -15,7 +16,6 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -75,9 +75,7 @@ public final class UpCommand implements Subcommand {
     public Integer call() throws IOException {
         Map<String, Duration> offsets = new HashMap<>();
         clockOffsets.forEach((name, offset) -> offsets.put(name, ClockOffset.parse(offset)));
-        if (Files.exists(dir) && !Files.isDirectory(dir)) {
-            throw Failure.wrongCall(dir + " is not a folder");
-        }
+        DataFolders.requireUsable(dir);
         LocalCluster cluster = LocalCluster.open(dir);
         if (cluster.founded() || only != null) {
             refuseOtherSettings(cluster);

@@ -81,7 +81,7 @@ public final class InitCommand implements Subcommand {
                 The operator token is shown only now:
                   export SWITCHYARD_TOKEN=%2$s
 
-                Next, %3$sstart each founder once with --found, and from then on without:
+                Next, %3$sstart every founder with --found:
                   switchyard node %4$s --charter %1$s --data DIR%5$s --found
 
                 Unless timedatectl calls a founder's clock synchronized, check the time and run `switchyard confirm-time`.

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +48,7 @@ public final class NodeCommand implements Subcommand {
 
     @Option(
             names = "--found",
-            description = "Only on a founder's very first start. Never use it to replace a lost disk.")
+            description = "Found the cluster if no founder has ever been in it, and else join it. Safe at every start.")
     private boolean found;
 
     @Option(
@@ -106,21 +105,16 @@ public final class NodeCommand implements Subcommand {
     private NodeConfig config() throws IOException {
         Charter charter = CharterFile.read(charterFile);
         Member self = self(charter);
+        DataFolders.requireUsable(data);
         String listenOn = Objects.requireNonNullElse(bindHost, self.host());
         if (charter.tls()) {
             checkCertificates(self);
         } else {
             checkPlainText(listenOn);
         }
-        if (found) {
-            checkFounding(charter, self);
-        }
         Duration offset = ClockOffset.parse(clockOffset);
         List<String> peers = seeds.stream().map(Members::peerAddress).toList();
         Ports.requireFree(listenOn, self);
-        if (Files.exists(data) && !Files.isDirectory(data)) {
-            throw Failure.wrongCall(data + " is not a folder");
-        }
         Files.createDirectories(data);
         return new NodeConfig(charter, self, listenOn, peers, data.toAbsolutePath(), found, certs, offset);
     }
@@ -154,22 +148,6 @@ public final class NodeCommand implements Subcommand {
         if (!noTls && !Members.isLoopback(listenOn)) {
             throw Failure.refused("this cluster was founded without TLS, so on " + listenOn
                     + " tokens and events would cross the network in plain text. Add --no-tls to accept that");
-        }
-    }
-
-    /** Refusing a used folder means that --found cannot stay in a service file until the day that a disk is lost. */
-    private void checkFounding(Charter charter, Member self) throws IOException {
-        if (!charter.founders().contains(self)) {
-            throw Failure.wrongCall(
-                    "--found is for the founders, as the charter names them; other nodes join without it");
-        }
-        if (Files.isDirectory(data)) {
-            try (Stream<Path> files = Files.list(data)) {
-                if (files.anyMatch(file -> !file.endsWith("lost+found"))) {
-                    throw Failure.refused(
-                            data + " is not empty. --found is only for the very first start; leave it out");
-                }
-            }
         }
     }
 }

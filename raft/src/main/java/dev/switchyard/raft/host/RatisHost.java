@@ -385,6 +385,23 @@ public final class RatisHost implements ReplicaHost {
         return Collections.unmodifiableMap(handles);
     }
 
+    /**
+     * Before a planned stop: hands each group that it leads to a follower, so that none needs an election. It waits only a
+     * moment, since the followers may be stopping too.
+     */
+    public void handOverLeaders() {
+        CompletableFuture.allOf(replicas.values().stream()
+                        .filter(replica -> replica.leadingTerm() != 0)
+                        .map(replica -> HostContext.attempt(replica::handOverToBestFollower)
+                                .exceptionally(failure -> {
+                                    LOG.debug("{} will elect a leader instead", replica.group(), failure);
+                                    return null;
+                                }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, RatisSettings.QUORUM_SILENCE_MS, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
     @Override
     public void close() {
         synchronized (this) {

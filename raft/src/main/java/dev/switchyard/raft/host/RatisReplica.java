@@ -16,9 +16,12 @@ import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -336,6 +339,18 @@ final class RatisReplica {
     /** A planned handover. It blocks until the outcome is known. */
     void handOverDrained(Engine leader, ReplicaId successor) {
         driver.drainFor(() -> leader.handOver(successor)).join();
+    }
+
+    /** Fails if no follower could lead. */
+    CompletableFuture<Void> handOverToBestFollower() {
+        return Succession.preparedFollowers(running()).thenCompose(prepared -> {
+            Report best = prepared.stream()
+                    .min(Comparator.comparing(Report::last).reversed().thenComparing(Elections.order(group())))
+                    .orElseThrow();
+            String node = Objects.requireNonNull(best.replica()).node();
+            LOG.info("Handing {} over to {}, since this node stops", group(), node);
+            return handle.handOver(node);
+        });
     }
 
     Engine running() {

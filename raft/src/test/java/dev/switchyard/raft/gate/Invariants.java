@@ -15,7 +15,10 @@ final class Invariants {
         COMMITTED_ENTRIES_NEVER_CHANGE,
         A_SUSPECT_DISK_WAITS_FOR_THE_DEAD,
         A_RESTART_WITHIN_ONE_BOOT_GOES_ON,
-        THREE_LIVE_REPLICAS_RECOVER
+        THREE_LIVE_REPLICAS_RECOVER,
+        NO_DISK_FOUNDS_A_CLUSTER_THAT_IS_OLDER,
+        EVERY_FOUNDER_FOUNDS_OR_JOINS,
+        EVERY_FIRST_DISK_FOUNDS
     }
 
     static final class Broken extends AssertionError {

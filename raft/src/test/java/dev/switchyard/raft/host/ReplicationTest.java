@@ -181,4 +181,18 @@ class ReplicationTest {
             hosts.assertAllHeldBy(ABC);
         }
     }
+
+    @Test
+    void aHostThatIsAboutToStopHandsItsGroupToAFollower(@TempDir Path folder) throws IOException {
+        try (Hosts stopping = new Hosts(folder).found()) {
+            stopping.append(3, 100);
+            stopping.assertAllHeldBy(ABC);
+            String leader = stopping.leader();
+
+            stopping.host(leader).handOverLeaders();
+            await("another leads while it still runs", () -> !stopping.leader().equals(leader));
+            stopping.stop(leader);
+            stopping.append(1, 100);
+        }
+    }
 }

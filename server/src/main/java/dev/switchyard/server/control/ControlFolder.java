@@ -95,6 +95,10 @@ final class ControlFolder {
         return root.resolve("version.json");
     }
 
+    Path founder() {
+        return root.resolve("founder");
+    }
+
     Path witness() {
         return root.resolve("witness.json");
     }

@@ -77,6 +77,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private final LocalReplicas steward;
     private final MovedNodes moved;
     private final Poller poller;
+    private final Founder founder;
     private final Jars jars;
     private volatile @Nullable ControlReplica replica;
 
@@ -110,6 +111,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         steward = new LocalReplicas(config, copy, clock, workers, vitals);
         moved = new MovedNodes(config.self(), config.seeds(), rpc, this::members, this::isInTouch, Loops::nowMs);
         poller = new Poller(config, rpc, copy, steward, clock, moved);
+        founder = new Founder(config, rpc, copy, folder.founder());
         jars = new Jars(folder.jars(), config.charter().firstJob(), caller, disk);
         register(peers);
     }
@@ -160,21 +162,14 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     /**
-     * Founds this node's replicas if it was told to and has none, and begins to follow control.
+     * Founds this node's replicas if it was told to and the cluster is new, which waits for every founder. Then it follows control.
      *
      * @return completes once the node knows the cluster's tokens and members, which needs a peer if its folder is empty
      */
     public CompletableFuture<Void> start(ReplicaHost host) throws IOException {
         steward.bind(host);
-        if (folder.founding()
-                || (config.found() && !copy.known().isDone() && host.replicas().isEmpty())) {
-            if (config.charter().founders().stream()
-                    .noneMatch(founder -> founder.name().equals(config.self().name()))) {
-                throw new IOException(config.self().name()
-                        + " is not one of the charter's founders; start it without founding, and it joins");
-            }
+        if (founder.decide(!host.replicas().isEmpty(), poller::peek) || folder.founding()) {
             folder.founding(true);
-            poller.peek().join();
             steward.found();
             folder.founding(false);
             copy.confirm();
@@ -375,6 +370,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
 
     private void register(RpcRegistry peers) {
         peers.register(Methods.PEEK, copy::serve);
+        peers.register(Methods.FOUNDER, founder::serve);
         peers.register(Methods.MOVED, moved::serve);
         peers.register(Methods.REPORT, body -> CompletableFuture.completedFuture(Methods.pack(steward.heartbeat())));
         peers.register(

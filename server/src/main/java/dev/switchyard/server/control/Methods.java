@@ -25,6 +25,8 @@ final class Methods {
     static final int REVISION = 30;
     /** To any node: the caller is not at the roster's address. */
     static final int MOVED = 31;
+    /** To a founder: whether it has ever been in the cluster. */
+    static final int FOUNDER = 39;
 
     static final int FORMAT = 1;
     static final int CHUNK_BYTES = 1024 * 1024;

@@ -20,6 +20,8 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
+import dev.switchyard.raft.gate.FoundingRule.Standing;
+import dev.switchyard.raft.gate.FoundingRule.Word;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.Rpc;
@@ -34,9 +36,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,10 +65,66 @@ class ControlPlaneTest {
     private volatile View peersKnow;
     private volatile List<String> peersCall = List.of();
     private volatile Duration commandTimeout;
+    private final Map<String, Word> foundersSay = new ConcurrentHashMap<>();
+    private final Semaphore founderQuestions = new Semaphore(0);
     private boolean crashWhileFounding;
+
+    private static Word newDisk(long number) {
+        return new Word(Standing.NEW, number, Set.of());
+    }
+
+    private Word ownWord() {
+        return Methods.unpack(handlers.get(Methods.FOUNDER).handle(Bytes.EMPTY).join(), Founder.Answer.class)
+                .word();
+    }
+
+    /** Returns once it has asked the others several times, and must not have decided by then. */
+    private FutureTask<ControlPlane> startUndecided() throws InterruptedException {
+        FutureTask<ControlPlane> starting = new FutureTask<>(() -> start("a", true));
+        new Thread(starting).start();
+        assertThat(founderQuestions.tryAcquire(8, 20, TimeUnit.SECONDS)).isTrue();
+        assertThat(starting).isNotDone();
+        return starting;
+    }
+
+    @Test
+    void nothingIsFoundedUntilEveryFounderIsReadyTo() throws Exception {
+        foundersSay.put("n1", newDisk(1));
+        FutureTask<ControlPlane> starting = startUndecided();
+        foundersSay.put("n2", new Word(Standing.WAITING_TO_JOIN, 0, Set.of()));
+        founderQuestions.drainPermits();
+        founderQuestions.acquire(8);
+        assertThat(founded).isEmpty();
+
+        long disk = ownWord().disk();
+        foundersSay.put("n2", newDisk(2));
+        starting.get().close();
+        assertThat(founded).isEqualTo(GROUPS);
+
+        start("a", true).close();
+        assertThat(ownWord().standing()).isEqualTo(Standing.MEMBER);
+        assertThat(ownWord().foundedOn()).containsExactlyInAnyOrder(disk, 1L, 2L);
+    }
+
+    @Test
+    void aFounderFollowsOneThatHasFoundedWithItsDisk() throws Exception {
+        FutureTask<ControlPlane> starting = startUndecided();
+        foundersSay.put("n1", new Word(Standing.MEMBER, 0, Set.of(ownWord().disk(), 1L, 2L)));
+        starting.get().close();
+        assertThat(founded).isEqualTo(GROUPS);
+    }
+
+    @Test
+    void aFounderJoinsOneThatHasFoundedWithAnotherDisk() throws Exception {
+        foundersSay.put("n1", new Word(Standing.MEMBER, 0, Set.of(0L, 1L, 2L)));
+        foundersSay.put("n2", newDisk(3));
+        start("a", true).close();
+        assertThat(founded).isEmpty();
+    }
 
     @Test
     void aFoundingThatCrashedIsFinishedAtTheNextStart() throws Exception {
+        foundersSay.putAll(Map.of("n1", newDisk(1), "n2", newDisk(2)));
         crashWhileFounding = true;
         assertThatThrownBy(() -> start("a", true).close()).hasMessage("crash");
         crashWhileFounding = false;
@@ -210,6 +272,14 @@ class ControlPlaneTest {
     private final class Peers implements Rpc {
         @Override
         public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
+            if (method == Methods.FOUNDER) {
+                founderQuestions.release();
+                String node = "n" + address.charAt("host".length());
+                Word word = foundersSay.get(node);
+                return word == null
+                        ? unreachable()
+                        : CompletableFuture.completedFuture(Methods.pack(new Founder.Answer(node, word)));
+            }
             if (method == Methods.MOVED) {
                 return CompletableFuture.completedFuture(Methods.pack(peersCall));
             }
