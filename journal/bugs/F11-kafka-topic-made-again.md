@@ -8,9 +8,10 @@ offset.
 **Cause.** The consumer keeps its position when a topic's id changes, and both logs had leader epoch 0.
 
 **Fix.** Each position carries its topic's id, also in the commit's metadata. The ids are asked for before each commit, and each
-second when idle. A partition of another id is read from offset 0, with a warning. The source does not stop for this, since
-nothing can tell whether the old topic held unread records.
+second when idle. A partition of another id is read from offset 0. Nothing can tell whether the old topic held unread records,
+so 0.4 only warned. But that is a possible loss that nobody need see, so now it is a gap like any other, and the source stops until it is accepted. The gap's name has the old topic's id, so
+an option that is left in place allows no later one.
 
 **Cost.** One more call to a broker for each commit. Commits are now at least 100 ms apart.
 
-**Test.** `KafkaRecoveryTest.topicsThatAreDeletedUnderTheSourceCostNoRecord`.
+**Test.** `KafkaRecoveryTest.aTopicThatIsMadeAgainStopsTheSourceUntilThatIsAcceptedAndIsThenReadFromItsStart`.

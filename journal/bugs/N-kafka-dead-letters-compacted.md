@@ -6,6 +6,6 @@ Found by the tester of the client's and descriptors' fixes, a model.
 
 **Cause.** The source made the topic with the default policy, and letters keep their records' keys.
 
-**Fix.** It makes the topic with `cleanup.policy=delete`. A topic that already exists keeps its policy.
+**Fix.** It makes the topic with `cleanup.policy=delete`. In 0.4 a topic that already existed was not looked at. Now it gets [the check of the topics that are read](N-kafka-compaction-skips.md). Changing its policy was the other way, but the topic is the operator's.
 
-**Test.** `KafkaDeadLetterTopicTest`.
+**Test.** `KafkaDeadLetterTopicTest`, `KafkaRecoveryTest.aCompactedTopicForDeadLettersIsRefused`.

@@ -98,16 +98,24 @@ record Bookmarks(KafkaSettings settings) {
                 Json.encode(value).copy());
     }
 
+    private static <T> T parse(byte[] json, Class<T> type) throws IOException {
+        T parsed = Json.MAPPER.readValue(json, type);
+        if (parsed == null) {
+            throw new IOException("it holds null");
+        }
+        return parsed;
+    }
+
     private void take(ConsumerRecord<byte[], byte[]> record, Map<TopicPartition, Dated> found) {
         try {
-            Key key = Json.MAPPER.readValue(record.key(), Key.class);
+            Key key = parse(record.key(), Key.class);
             if (record.value() == null) {
                 if (settings.group().equals(key.group())) {
                     found.remove(new TopicPartition(key.topic(), key.partition()));
                 }
                 return;
             }
-            Value value = Json.MAPPER.readValue(record.value(), Value.class);
+            Value value = parse(record.value(), Value.class);
             if (value.format() != FORMAT) {
                 throw new IOException("its format is " + value.format());
             }

@@ -2,9 +2,7 @@ package dev.switchyard.connectors.kafka;
 
 import dev.switchyard.cli.Failure;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.common.KafkaException;
@@ -22,9 +20,6 @@ final class CompactionCheck {
 
     private final Admin admin;
     private final KafkaSettings settings;
-    /** The right to read a topic does not include its settings. */
-    private final Set<String> unreadable = new HashSet<>();
-
     private long checkedNs = System.nanoTime();
 
     CompactionCheck(Admin admin, KafkaSettings settings) {
@@ -32,7 +27,7 @@ final class CompactionCheck {
         this.settings = settings;
     }
 
-    /** Throws if a topic is compacted. */
+    /** Throws if a topic that is read, or that of the dead letters, may be compacted. */
     void run() {
         run(new DescribeConfigsOptions());
     }
@@ -51,19 +46,24 @@ final class CompactionCheck {
     }
 
     private void run(DescribeConfigsOptions options) {
-        for (String topic : settings.topics()) {
-            String gap = topic + "@compaction";
-            if (!settings.acceptedGaps().contains(gap) && !unreadable.contains(topic) && isCompacted(topic, options)) {
-                throw Failure.refused(
-                        ("topic '%s' is compacted, so Kafka deletes unread records whose key comes again, and"
-                                        + " may have done so. Set its cleanup.policy to delete, and check its events against their"
-                                        + " origin. If no two events share a key, add --accept-gap %s")
-                                .formatted(topic, gap));
-            }
+        settings.topics().forEach(topic -> check(topic, options));
+        check(settings.deadLetterTopic(), options);
+    }
+
+    private void check(String topic, DescribeConfigsOptions options) {
+        if (!settings.acceptedGaps().contains(gapOf(topic)) && isCompacted(topic, options)) {
+            throw Failure.refused(("topic '%s' is compacted, so Kafka deletes unread records whose key comes again, and"
+                            + " may have done so. Set its cleanup.policy to delete, and check its events against their"
+                            + " origin. If no two events share a key, add --accept-gap %s")
+                    .formatted(topic, gapOf(topic)));
         }
     }
 
-    /** False if Kafka will not say. */
+    private static String gapOf(String topic) {
+        return topic + "@compaction";
+    }
+
+    /** Throws if Kafka will not say: the right to read a topic does not include its settings. */
     private boolean isCompacted(String topic, DescribeConfigsOptions options) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         try {
@@ -79,13 +79,10 @@ final class CompactionCheck {
         } catch (RetriableException e) {
             throw e;
         } catch (KafkaException e) {
-            unreadable.add(topic);
-            LOG.warn(
-                    "Cannot check that {} is not compacted, which would lose events. Give the source the right"
-                            + " DescribeConfigs on it ({})",
-                    topic,
-                    KafkaSource.describe(e));
-            return false;
+            throw Failure.refused(
+                    ("cannot check that topic '%s' is not compacted, which would lose events (%s). Give the source the"
+                                    + " right DescribeConfigs on it. If you know that its cleanup.policy is delete, add --accept-gap %s")
+                            .formatted(topic, KafkaSource.describe(e), gapOf(topic)));
         }
     }
 }

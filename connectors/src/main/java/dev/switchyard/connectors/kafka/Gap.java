@@ -1,28 +1,31 @@
 package dev.switchyard.connectors.kafka;
 
 import dev.switchyard.cli.Failure;
-import java.util.List;
+import java.util.Collection;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
-/** The offsets in {@code [from, to)}, which Kafka deleted before the group had read them. */
-record Gap(TopicPartition partition, long from, long to) {
-    /** It leaves out the end, which retention keeps moving. No later gap has the same name. */
-    String name() {
-        return partition + "@" + from;
+/**
+ * Records that Kafka may have deleted before the group had read them.
+ *
+ * @param name for {@code --accept-gap}. No later gap has the same.
+ */
+record Gap(String name, String description) {
+    /** The offsets in {@code [from, to)}. Its name leaves out the end, which retention keeps moving. */
+    static Gap between(TopicPartition partition, long from, long to) {
+        return new Gap(partition + "@" + from, "offsets " + from + " to " + (to - 1) + " of " + partition);
     }
 
-    static Failure failure(List<Gap> gaps) {
-        return Failure.refused(
-                ("Kafka deleted records past the group's last known offset, so they may never have counted:"
-                                + " %s. Check them against their origin. To go on without them, add --accept-gap %s")
-                        .formatted(
-                                gaps.stream().map(Gap::toString).collect(Collectors.joining(", ")),
-                                gaps.stream().map(Gap::name).collect(Collectors.joining(","))));
+    /** Kafka keeps no trace of how much a deleted topic held. */
+    static Gap ofDeletedTopic(String topic, String oldId) {
+        return new Gap(topic + "@" + oldId, "any that were unread when " + topic + " was deleted and made again");
     }
 
-    @Override
-    public String toString() {
-        return "offsets " + from + " to " + (to - 1) + " of " + partition;
+    static Failure failure(Collection<Gap> gaps) {
+        return Failure.refused(("Kafka deleted records that may never have counted:"
+                        + " %s. Check them against their origin. To go on without them, add --accept-gap %s")
+                .formatted(
+                        gaps.stream().map(Gap::description).collect(Collectors.joining(", ")),
+                        gaps.stream().map(Gap::name).collect(Collectors.joining(","))));
     }
 }

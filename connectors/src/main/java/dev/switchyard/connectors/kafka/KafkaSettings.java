@@ -23,6 +23,9 @@ public record KafkaSettings(
     /** So many fit in a third of the heap. */
     static final long MOST_KEPT_FETCHES = Math.max(1, Runtime.getRuntime().maxMemory() / 3 / FETCH_BYTES);
 
+    /** How soon a new partition is seen. With Kafka's five minutes its events could be too late, and no lag would show. */
+    private static final int NEW_PARTITION_MS = 5_000;
+
     private static final String RESET = "auto.offset.reset";
     /** Without these, an event could be lost, or an aborted one billed. */
     private static final Map<String, String> FIXED =
@@ -69,6 +72,8 @@ public record KafkaSettings(
                 "" + FETCH_BYTES,
                 "fetch.max.bytes",
                 "" + FETCH_BYTES,
+                "metadata.max.age.ms",
+                "" + NEW_PARTITION_MS,
                 "receive.buffer.bytes",
                 "-1"));
         settings.put(RESET, "none"); // The source resets by itself: any policy of the consumer's can skip records.

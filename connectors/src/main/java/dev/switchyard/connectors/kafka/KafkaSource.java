@@ -5,12 +5,13 @@ import dev.switchyard.connectors.Outage;
 import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Tally;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
@@ -60,7 +61,7 @@ public final class KafkaSource {
     private final Outage outage = new Outage("Kafka to commit offsets");
     private long checkedNs = System.nanoTime();
     /** While there are any, nothing more is read. What is in flight may be gone from Kafka too, so it settles first. */
-    private List<Gap> gaps = List.of();
+    private final Set<Gap> gaps = new TreeSet<>(Comparator.comparing(Gap::name));
 
     private KafkaSource(KafkaSettings settings, Topics topics, CompactionCheck compaction, Deliveries deliveries) {
         this.settings = settings;
@@ -70,7 +71,7 @@ public final class KafkaSource {
         this.deliveries = deliveries;
         offsets = new Offsets(consumer);
         throttle = new Throttle(deliveries, offsets, KafkaSettings.MOST_KEPT_FETCHES, KEEP_FETCH);
-        places = new Places(consumer, offsets, topics);
+        places = new Places(consumer, offsets, topics, gaps);
         bookmarks = new BookmarkKeeper(topics);
     }
 
@@ -181,25 +182,27 @@ public final class KafkaSource {
             return;
         }
         checkPlaces(topics.ids(PATIENCE));
+        if (!gaps.isEmpty()) {
+            return;
+        }
         Map<TopicPartition, Long> oldest = consumer.beginningOffsets(offsets.partitions(), PATIENCE);
-        List<Gap> found = new ArrayList<>();
+        Map<TopicPartition, Gap> found = new HashMap<>();
         oldest.forEach((partition, first) -> {
             long position = consumer.position(partition, PATIENCE);
             if (position < first) {
-                found.add(new Gap(partition, position, first));
+                found.put(partition, Gap.between(partition, position, first));
             } else if (cause.offsetOutOfRangePartitions().getOrDefault(partition, -1L) == position) {
                 goBack(partition, position, new OffsetAndMetadata(first));
             }
         });
-        found.sort(Comparator.comparing(Gap::name));
-        if (!found.stream().map(Gap::name).allMatch(settings.acceptedGaps()::contains)) {
-            gaps = found;
+        if (!found.values().stream().map(Gap::name).allMatch(settings.acceptedGaps()::contains)) {
+            gaps.addAll(found.values());
             return;
         }
-        for (Gap gap : found) {
-            LOG.warn("Going on without {}, which Kafka deleted unread, as --accept-gap allows", gap);
-            seek(gap.partition(), new OffsetAndMetadata(gap.to()));
-        }
+        found.forEach((partition, gap) -> {
+            LOG.warn("Going on without {}, which Kafka deleted unread, as --accept-gap allows", gap.description());
+            seek(partition, new OffsetAndMetadata(oldest.getOrDefault(partition, 0L)));
+        });
     }
 
     /** Where Kafka cannot say how much is the same, all is read again: the cluster drops what it has seen. */

@@ -72,6 +72,11 @@ final class Offsets {
         return offset.metadata().startsWith(TOPIC_ID) && !offset.metadata().equals(TOPIC_ID + topicId);
     }
 
+    /** Only for an offset that names one. */
+    static String topicIdOf(OffsetAndMetadata offset) {
+        return offset.metadata().substring(TOPIC_ID.length());
+    }
+
     /** Reads the partition from here on, whatever was read of it before. */
     void place(TopicPartition partition, Uuid topicId, OffsetAndMetadata start) {
         consumer.seek(partition, start);

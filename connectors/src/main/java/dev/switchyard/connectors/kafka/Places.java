@@ -16,8 +16,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides where each assigned partition is read from. A partition that the group has not read yet starts at offset 0
  * and not at its oldest record, so that whatever was deleted from it shows as a gap. For the poll loop's thread.
+ *
+ * @param gaps gets those that a partition was not placed for
  */
-record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics) {
+record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics, Set<Gap> gaps) {
     static final OffsetAndMetadata FIRST = new OffsetAndMetadata(0);
 
     private static final Logger LOG = LoggerFactory.getLogger(Places.class);
@@ -83,10 +85,12 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics)
     private void place(TopicPartition partition, Uuid topicId, OffsetAndMetadata start) {
         boolean madeAgain = Offsets.isOfAnotherTopic(start, topicId);
         if (madeAgain) {
-            LOG.warn(
-                    "{} was deleted and made again, and is read from its start. Records of the old one that had not"
-                            + " been read are gone",
-                    partition);
+            Gap gap = Gap.ofDeletedTopic(partition.topic(), Offsets.topicIdOf(start));
+            if (!topics.settings().acceptedGaps().contains(gap.name())) {
+                gaps.add(gap);
+                return;
+            }
+            LOG.warn("{} was deleted and made again, and is read from its start, as --accept-gap allows", partition);
         }
         offsets.place(partition, topicId, madeAgain ? FIRST : start);
     }

@@ -121,29 +121,77 @@ class KafkaRecoveryTest {
     }
 
     @Test
-    void topicsThatAreDeletedUnderTheSourceCostNoRecord() throws Exception {
+    void aTopicThatIsMadeAgainStopsTheSourceUntilThatIsAcceptedAndIsThenReadFromItsStart() throws Exception {
         broker.createTopic("again", 1, Map.of());
         produce("again", 0, 5);
         Process source = source("again", "session.timeout.ms=60000");
         TestCluster.await("every record is settled", () -> broker.settled("again") == 5);
 
         CHILDREN.signal(source, "STOP");
-        broker.admin()
-                .deleteTopics(List.of("again", "again.dead-letters"))
-                .all()
-                .get();
+        broker.admin().deleteTopics(List.of("again")).all().get();
         broker.createTopic("again", 1, Map.of());
         produce("again", 0, 20);
         CHILDREN.signal(source, "CONT");
+        String advice = awaitStop(source, "again", 20);
+        assertThat(advice).contains("deleted and made again");
+        assertThat(awaitStop(source("again", ""), "again", 20)).contains("deleted and made again");
+
+        Process next = source("again", "", "--accept-gap=" + advice.replaceFirst("(?s).*--accept-gap (\\S+).*", "$1"));
         TestCluster.await("the new records are settled", () -> broker.settled("again") == 20);
         assertThat(Events.totals(CLUSTER, "again", time)).containsExactly("calls 25 25");
 
+        broker.admin().deleteTopics(List.of("again.dead-letters")).all().get();
         try (var producer = broker.producer(Map.of())) {
             producer.send(new ProducerRecord<>("again", "no event".getBytes(UTF_8)));
         }
         TestCluster.await("the invalid record is settled", () -> broker.settled("again") == 21);
-        assertThat(stop(source)).contains("again-0 was deleted and made again");
+        assertThat(stop(next)).contains("again-0 was deleted and made again");
         assertThat(broker.read("again.dead-letters")).hasSize(1);
+    }
+
+    @Test
+    void aCompactedTopicForDeadLettersIsRefused() throws Exception {
+        broker.createTopic("letters", 1, Map.of());
+        broker.createTopic("letters.dead-letters", 1, Map.of("cleanup.policy", "compact"));
+        produce("letters", 0, 1);
+
+        assertThat(awaitStop(source("letters", ""), "letters", 1))
+                .contains("'letters.dead-letters' is compacted", "--accept-gap letters.dead-letters@compaction");
+    }
+
+    @Test
+    void anotherApplicationsBookmarksAreIgnored() throws Exception {
+        broker.createTopic("guest", 1, Map.of());
+        produce("guest", 0, 5);
+        try (var producer = broker.producer(Map.of())) {
+            for (String key : List.of("null", "{}")) {
+                String topic = "browser-" + key.length() + ".bookmarks";
+                broker.createTopic(topic, 1, Map.of());
+                producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), "null".getBytes(UTF_8)));
+            }
+        }
+
+        Process source = source("guest", "");
+        TestCluster.await("every record is settled", () -> !source.isAlive() || broker.settled("guest") == 5);
+
+        assertThat(stop(source)).contains(": 5 accepted");
+    }
+
+    @Test
+    void aPartitionThatIsAddedIsReadByTheRunningSource() throws Exception {
+        broker.createTopic("grown", 1, Map.of());
+        produce("grown", 0, 1);
+        Process source = source("grown", "");
+        TestCluster.await("the source reads", () -> broker.settled("grown") == 1);
+
+        broker.admin()
+                .createPartitions(Map.of("grown", NewPartitions.increaseTo(2)))
+                .all()
+                .get();
+        produce("grown", 1, 10);
+        TestCluster.await("the new partition is settled", () -> broker.settled("grown") == 11);
+
+        assertThat(stop(source)).contains(": 11 accepted");
     }
 
     @Test
@@ -356,6 +404,14 @@ class KafkaRecoveryTest {
                 "--group=" + topic);
         command.addAll(List.of(more));
         return CHILDREN.start(command);
+    }
+
+    /** Fails if the source reads on to that offset instead. */
+    private static String awaitStop(Process source, String group, long end) throws InterruptedException {
+        TestCluster.await("it stops or goes on", () -> !source.isAlive() || broker.settled(group) == end);
+        assertThat(source.isAlive()).as(CHILDREN.output(source)).isFalse();
+        assertThat(source.waitFor()).isEqualTo(1);
+        return CHILDREN.output(source);
     }
 
     private static String stop(Process source) throws InterruptedException {

@@ -2,7 +2,6 @@ package dev.switchyard.system.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.cli.Switchyard;
 import dev.switchyard.protocol.Settings;
@@ -53,20 +52,16 @@ class KafkaRightsTest {
     }
 
     @Test
-    void itWarnsAndCounts() throws Exception {
-        assertThat(readOneRecord("plain", "delete")).contains("DescribeConfigs", ": 1 accepted");
+    void itStopsSinceTheTopicMayBeCompactedUntilThatIsAccepted() throws Exception {
+        hideSettings("keyed", "compact");
+
+        assertThat(read("keyed"))
+                .contains("DescribeConfigs", "--accept-gap keyed@compaction")
+                .doesNotContain(": 1 accepted");
+        assertThat(read("keyed", "--accept-gap=keyed@compaction")).contains(": 1 accepted");
     }
 
-    /** Expected to fail: one of the README's known issues. */
-    @Test
-    void itStopsAtACompactedTopic() throws Exception {
-        String output = readOneRecord("keyed", "compact");
-
-        assertThatThrownBy(() -> assertThat(output).doesNotContain(": 1 accepted"), "the known issue shows")
-                .isInstanceOf(AssertionError.class);
-    }
-
-    private static String readOneRecord(String topic, String cleanupPolicy) throws Exception {
+    private static void hideSettings(String topic, String cleanupPolicy) throws Exception {
         broker.createTopic(topic, 1, Map.of("cleanup.policy", cleanupPolicy));
         try (var producer = broker.producer(Map.of())) {
             producer.send(new ProducerRecord<>(
@@ -87,7 +82,10 @@ class KafkaRightsTest {
                         .toCompletableFuture()
                         .join()
                         .isEmpty());
-        Process source = CHILDREN.start(Children.javaCommand(
+    }
+
+    private static String read(String topic, String... more) throws Exception {
+        List<String> command = Children.javaCommand(
                 List.of("-Xmx128m"),
                 Switchyard.class.getName(),
                 "source",
@@ -95,7 +93,9 @@ class KafkaRightsTest {
                 "--dir=" + CLUSTER.dir(),
                 "--brokers=" + broker.address(),
                 "--topic=" + topic,
-                "--group=" + topic));
+                "--group=" + topic);
+        command.addAll(List.of(more));
+        Process source = CHILDREN.start(command);
         TestCluster.await("it stops or reads", () -> !source.isAlive() || broker.settled(topic) == 1);
         source.destroy();
         source.waitFor();
