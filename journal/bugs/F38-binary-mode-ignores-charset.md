@@ -12,4 +12,4 @@ A name that is no charset, such as `binary`, is ignored as before. JSON in UTF-1
 **A slip.** `Charset.isSupported` throws on a name that starts with an underscore, which ended `send` and the Kafka source. The tester of these fixes, a model, found it.
 It also found that UTF-8 with its mark, under a label of Latin-1, now billed 0. The mark wins.
 
-**Test.** `CloudEventsTest.dataThatIsSentAsBytesIsReadInItsCharset`.
+**Undone in 0.5,** since [labels lie](W14-charset-label-splits-tenant.md). Both modes now refuse what is not UTF-8.
