@@ -1,14 +1,17 @@
 package dev.switchyard.cli.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
+import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,5 +35,20 @@ class BuildOptionsTest {
         assertThat(CommandCheck.invalid(
                         new Command.Deploy("v2", null, options.settings()), Settings.of(List.of(60L), 900, 300, 2, 1)))
                 .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'value':'$.tokens'", "'value':'.tokens'", "'by':['model','$[0]']"})
+    void aFieldThatIsWrittenAsAJsonPathIsRefusedInANewBuild(String field) {
+        Map<String, String> meters = Map.of("meters", ("[{'name':'m','type':'t'," + field + "}]").replace('\'', '"'));
+        Settings settings = Settings.of(List.of(60L), 900, 300, 2, 1);
+
+        for (Command command :
+                List.of(new Command.Deploy("v2", null, meters), new Command.Patch("v2", null, meters, null))) {
+            assertThat(CommandCheck.invalid(command, settings)).asString().contains("definition 1", "usage.tokens");
+        }
+        assertThatCode(() -> new StockJob().configure(meters))
+                .as("one that is deployed still starts")
+                .doesNotThrowAnyException();
     }
 }

@@ -79,7 +79,8 @@ public enum ExportFormat {
                 : Json.MAPPER.valueToTree(new TreeMap<>(line.dimensions())).toString();
         if (this == CSV) {
             return line.count() + "," + sum + ',' + line.withoutValue() + ',' + line.aggregate() + ','
-                    + (dimensions.isEmpty() ? "" : Csv.quote(dimensions)) + ',' + line.valueText();
+                    + (dimensions.isEmpty() ? "" : Csv.quote(dimensions)) + ','
+                    + (line.aggregate().equals(Line.SUM) ? sum : line.valueText());
         }
         return "\"count\":" + line.count() + ",\"sum\":\"" + sum + "\",\"without_value\":" + line.withoutValue()
                 + (line.aggregate().equals(Line.SUM) ? "" : ',' + text("aggregate", line.aggregate()))

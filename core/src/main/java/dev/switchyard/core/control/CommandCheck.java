@@ -1,5 +1,6 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.worker.MeterDefinitions;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
@@ -103,6 +104,11 @@ public final class CommandCheck {
         Refusal.unless(jar == null || matches(jar, SHA_256), "jar_sha256 must be 64 lower-case hex digits");
         settings.forEach((key, value) ->
                 Refusal.unless(!key.isBlank() && value != null, "each setting needs a key and a value"));
+        String meters = jar == null ? settings.get(MeterDefinitions.SETTING) : null;
+        String misspelled = meters == null ? null : MeterDefinitions.misspelledField(meters);
+        if (misspelled != null) {
+            throw Refusal.because(misspelled);
+        }
     }
 
     private static void plan(Command.RampStart start) {

@@ -12,7 +12,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the stock job's setting {@code meters}. It is strict, since a misspelled key would bill the wrong thing. */
 public final class MeterDefinitions {
@@ -26,6 +29,34 @@ public final class MeterDefinitions {
     public static String normalized(String json) {
         byType(json);
         return tree(json).toString();
+    }
+
+    /**
+     * Names a field that is written as a path of JSONPath or jq, and so would be in no event. Only a new build is held to
+     * this, since one that is deployed must still start. Null if there is none, or if the job will refuse the list anyway.
+     */
+    public static @Nullable String misspelledField(String json) {
+        JsonNode list;
+        try {
+            list = tree(json);
+        } catch (IllegalArgumentException e) {
+            return null;
+        }
+        for (int i = 0; i < list.size(); i++) {
+            JsonNode definition = list.path(i);
+            Optional<String> path = Stream.concat(
+                            Stream.of(definition.path("value")),
+                            definition.path("by").valueStream())
+                    .map(JsonNode::asText)
+                    .filter(field -> field.startsWith("$.") || field.startsWith("$[") || field.startsWith("."))
+                    .findFirst();
+            if (path.isPresent()) {
+                return "meter definition " + (i + 1) + ": '" + path.get()
+                        + "' would match no field. Name a field of data"
+                        + " with nothing before it, and dots for nesting, as in 'tokens' or 'usage.tokens'";
+            }
+        }
+        return null;
     }
 
     static Map<String, List<MeterDefinition>> byType(String json) {

@@ -101,8 +101,8 @@ class FilesAndTablesTest {
                 .startsWith("window,start,version,sealed,as_of,tenant,meter,owner,count,sum,"
                         + "without_value,aggregate,dimensions,value,adjustment,reason\r\n")
                 .contains(
-                        ",\"'=cmd|\"\"x\"\",\ny\",\"'-refund\",\"v1\",1,-0.5,0,sum,,,,\r\n",
-                        ",1," + HUGE + ",0,sum,,,,\r\n");
+                        ",\"'=cmd|\"\"x\"\",\ny\",\"'-refund\",\"v1\",1,-0.5,0,sum,,-0.5,,\r\n",
+                        ",1," + HUGE + ",0,sum,," + HUGE + ",,\r\n");
         assertThat(export(time, "--format", "jsonl", "--tenant", tenant)
                         .exits(0)
                         .stdout()

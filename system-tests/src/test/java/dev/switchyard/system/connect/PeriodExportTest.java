@@ -62,7 +62,7 @@ class PeriodExportTest {
 
         assertThat(export())
                 .containsExactly(
-                        "calls,1,0,1,sum,,",
+                        "calls,1,0,1,sum,,0",
                         "last,3,0,0,latest,,3",
                         "peak,3,0,0,max,{region:eu},7",
                         "users,60000,0,0,distinct,,30000");
@@ -74,7 +74,7 @@ class PeriodExportTest {
                 "the backfill shows",
                 () -> export("--tenant=acme")
                         .equals(List.of(
-                                "calls,2,0,2,sum,,",
+                                "calls,2,0,2,sum,,0",
                                 "last,4,0,0,latest,,3",
                                 "peak,4,0,0,max,{region:eu},8",
                                 "users,60002,0,0,distinct,,30001")));
