@@ -29,6 +29,7 @@ Patience from the founding on was not tried, since it would slow every failover 
 **Test.** `ColdStartTest`. With real replicas, three stalls of 2.5 s each caused an election and the fourth none. That was run by hand: it takes 20 s, and needs three elections within a time.
 
 **The test of what is left** is `StallTest.groupThatHasJustBeenFoundedSitsOutStalls`, which is expected to fail. It holds up every call of three real replicas for 2.5 s, as starved network threads do, and the term rises.
+The leader wakes 0.8 s after the others. When all woke at once, its heartbeat raced their votes, and the test needed up to five stalls.
 Its control is a group that has just restarted, which sits the same stall out.
 
 **A cluster is no reliable test.** Three nodes with 200 logs and 2,000 events/s, confined to one busy core, logged `has no leader` 1,290 times in 45 s, and on four cores never. But confined to one core 30 s after their

@@ -56,7 +56,7 @@ final class Hosts implements AutoCloseable {
     private final Set<String> acksLostAt = ConcurrentHashMap.newKeySet();
     private final Set<String> deaf = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> delaysMs = new ConcurrentHashMap<>();
-    private volatile CompletableFuture<Void> flowing = CompletableFuture.completedFuture(null);
+    private final Map<String, CompletableFuture<Void>> stalls = new ConcurrentHashMap<>();
     private final Set<String> mute = ConcurrentHashMap.newKeySet();
     final AtomicInteger votesAskedByTheDeaf = new AtomicInteger();
     private final Map<String, ListMachine.Hindrances> hindrances = new ConcurrentHashMap<>();
@@ -144,7 +144,8 @@ final class Hosts implements AutoCloseable {
         return new Rpc() {
             @Override
             public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
-                CompletableFuture<Bytes> reply = flowing.thenCompose(open -> rpc.call(address, method, timeout, body));
+                CompletableFuture<Bytes> reply = stalls.getOrDefault(name, CompletableFuture.completedFuture(null))
+                        .thenCompose(open -> rpc.call(address, method, timeout, body));
                 // Only a request with entries is waited for so long.
                 if (method == Peers.APPEND && timeout.equals(Peers.PATIENT) && acksLostAt.contains(address)) {
                     return new CompletableFuture<>();
@@ -168,11 +169,15 @@ final class Hosts implements AutoCloseable {
         };
     }
 
-    /** No call leaves any node for that long, and no connection closes. It blocks. */
-    void stallAll(int millis) {
-        flowing = new CompletableFuture<>();
+    /** No call leaves any node for that long, and no connection closes. One node wakes later than the rest. It blocks. */
+    void stallAll(int millis, String last, int laterMs) {
+        ABC.forEach(name -> stalls.put(name, new CompletableFuture<>()));
         sleep(millis);
-        flowing.complete(null);
+        ABC.stream()
+                .filter(name -> !name.equals(last))
+                .forEach(name -> stalls.get(name).complete(null));
+        sleep(laterMs);
+        stalls.get(last).complete(null);
     }
 
     /** Holds up the replies between this node and the others. */

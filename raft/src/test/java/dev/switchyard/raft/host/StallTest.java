@@ -26,6 +26,11 @@ class StallTest {
         return hosts.host(name).replica(hosts.group).running();
     }
 
+    /** The leader wakes last, so its heartbeat cannot win a race against the followers' votes. */
+    private static void stall(Hosts hosts) {
+        hosts.stallAll(2_500, hosts.leader(), 800);
+    }
+
     private static long cachedEntries(Engine engine) {
         return LongStream.rangeClosed(0, engine.last().index())
                 .filter(engine.log()::isCached)
@@ -132,7 +137,7 @@ class StallTest {
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABC);
             long term = hosts.status("a").term();
-            hosts.stallAll(2_500);
+            stall(hosts);
             hosts.append(1, 100);
             assertThat(hosts.status("a").term()).isEqualTo(term);
 
@@ -150,11 +155,9 @@ class StallTest {
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABC);
             long term = hosts.status("a").term();
-            for (int stall = 0; stall < 5 && hosts.status("a").term() == term; stall++) {
-                hosts.stallAll(2_500);
-                hosts.append(1, 100);
-                hosts.assertAllHeldBy(ABC);
-            }
+            stall(hosts);
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
             long termAfter = hosts.status("a").term();
             assertThatThrownBy(() -> assertThat(termAfter).isEqualTo(term)).isInstanceOf(AssertionError.class);
         }
