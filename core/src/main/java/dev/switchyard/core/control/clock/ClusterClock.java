@@ -134,6 +134,11 @@ public final class ClusterClock {
         return offsetMs;
     }
 
+    /** What each node's clock is shown beside. Before time begins, that is the clocks' own vote. */
+    public long shownOffsetMs() {
+        return offsetMs.orElse(votedMs.orElse(0));
+    }
+
     @Nullable
     public ClockTrouble trouble() {
         return trouble;

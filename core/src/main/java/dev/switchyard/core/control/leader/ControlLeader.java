@@ -256,7 +256,7 @@ public final class ControlLeader {
 
     public Status status(long askedMs, long nowMs) {
         this.nowMs = nowMs;
-        long offsetMs = clock.offsetMs().orElse(0);
+        long offsetMs = clock.shownOffsetMs();
         return new StatusReport(
                         charter,
                         state.timeline,

@@ -222,6 +222,7 @@ class LogTimeTest {
         rig.run(10);
         assertThat(rig.state.timeS()).isZero();
         assertThat(rig.status().warnings()).anyMatch(warning -> warning.contains("confirm-time"));
+        assertThat(rig.status().nodes().get(0).clockOffsetMs()).isZero();
 
         setAllClocks(rig, 0);
         rig.unsynchronized.remove("n0");
