@@ -41,7 +41,9 @@ final class Copier {
         this.threads = threads;
         sql = connections.get(0);
         adjustments = new Staging(
-                sql, "adjustments", "adjustments", "position, window_s, window_start, reason, version, at, state");
+                sql,
+                "adjustments",
+                "position bigint, window_s bigint, window_start timestamptz, reason text, version text, at timestamptz, state json");
         merged = new MergedValues(api, sql);
         connections.forEach(connection -> writers.add(new WindowWriter(api, connection)));
     }

@@ -7,12 +7,12 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.Driver;
 
@@ -21,8 +21,10 @@ public final class DatabaseUrl {
     private static final Pattern FORM =
             Pattern.compile("(?:jdbc:)?postgres(?:ql)?://(?:([^:@/]*)(?::([^/]*))?@)?([^/?@]+)/?([^?]*)(?:\\?(.*))?");
 
-    private final String jdbcUrl;
-    private final Properties properties;
+    /** One for each host. Given several at once, the driver finds no line of the password file for them. */
+    private final List<String> jdbcUrls;
+
+    private final LibpqSettings.ForDriver settings;
 
     /** @param environment its {@code PG} variables stand in for what the URL leaves out */
     public DatabaseUrl(String url, Map<String, String> environment) {
@@ -31,34 +33,52 @@ public final class DatabaseUrl {
             throw Failure.wrongCall("the database must be a URL such as postgresql://USER@HOST:5432/NAME");
         }
         String port = environment.getOrDefault("PGPORT", "");
-        String hosts = Stream.of(parts.group(3).split(",", -1))
-                .map(host -> port.isEmpty() || host.matches(".*:\\d+") ? host : host + ":" + port)
-                .collect(Collectors.joining(","));
         String name = parts.group(4).isEmpty()
                 ? URLEncoder.encode(environment.getOrDefault("PGDATABASE", ""), UTF_8)
-                : parts.group(4);
-        jdbcUrl = "jdbc:postgresql://" + hosts + "/" + name;
-        properties = settings(parts, environment).forDriver();
-        if (Driver.parseURL(jdbcUrl, properties) == null) {
+                : isJdbc(parts) ? parts.group(4) : parts.group(4).replace("+", "%2B");
+        jdbcUrls = Stream.of(parts.group(3).split(",", -1))
+                .map(host -> port.isEmpty() || host.matches(".*:\\d+") ? host : host + ":" + port)
+                .map(host -> "jdbc:postgresql://" + host + "/" + name)
+                .toList();
+        settings = settings(parts, environment).forDriver();
+        if (jdbcUrls.stream().anyMatch(each -> Driver.parseURL(each, settings.properties()) == null)) {
             throw Failure.wrongCall("the database URL has a wrong port or name");
         }
     }
 
     public Connection connect() throws SQLException {
-        return Objects.requireNonNull(new Driver().connect(jdbcUrl, properties));
+        System.setProperty("org.postgresql.pgpassfile", settings.passwordFile());
+        StringJoiner said = new StringJoiner("\n");
+        SQLException last = null;
+        for (String url : jdbcUrls) {
+            try {
+                return Objects.requireNonNull(new Driver().connect(url, settings.properties()));
+            } catch (SQLException e) {
+                said.add(e.getMessage());
+                last = e;
+            }
+        }
+        if (settings.advice() != null) {
+            said.add(settings.advice());
+        }
+        throw new SQLException(said.toString(), Objects.requireNonNull(last).getSQLState(), last);
+    }
+
+    /** There, a plus stands for a space. */
+    private static boolean isJdbc(Matcher url) {
+        return url.group().startsWith("jdbc:");
     }
 
     private static LibpqSettings settings(Matcher url, Map<String, String> environment) {
         LibpqSettings settings = new LibpqSettings(environment);
-        if (url.group(1) != null) {
+        if (url.group(1) != null && !url.group(1).isEmpty()) {
             settings.set("user", unescape(url.group(1)));
         }
-        if (url.group(2) != null) {
+        if (url.group(2) != null && !url.group(2).isEmpty()) {
             settings.set("password", unescape(url.group(2)));
         }
-        boolean jdbc = url.group().startsWith("jdbc:"); // There, a plus stands for a space.
         for (String parameter : Objects.requireNonNullElse(url.group(5), "").split("&", -1)) {
-            String[] pair = (jdbc ? parameter.replace('+', ' ') : parameter).split("=", 2);
+            String[] pair = (isJdbc(url) ? parameter.replace('+', ' ') : parameter).split("=", 2);
             if (!parameter.isEmpty()) {
                 settings.set(pair[0], pair.length == 1 ? "" : unescape(pair[1]));
             }

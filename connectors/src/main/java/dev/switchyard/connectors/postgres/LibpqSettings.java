@@ -1,9 +1,11 @@
 package dev.switchyard.connectors.postgres;
 
 import dev.switchyard.cli.Failure;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
 
 /**
@@ -42,9 +44,27 @@ final class LibpqSettings {
 
     private static final List<String> WRITABLE = List.of("any", "read-write", "primary", "master", "preferPrimary");
 
+    private static final List<String> MAY_BE_PLAIN = List.of("disable", "allow", "prefer");
+
     private final Properties properties = new Properties();
+    private final Path home;
+    private String passwordFile;
+
+    /**
+     * @param passwordFile the driver takes it only from the process's settings
+     * @param advice what to add to the message if the login fails
+     */
+    record ForDriver(
+            Properties properties,
+            String passwordFile,
+            @Nullable String advice) {}
 
     LibpqSettings(Map<String, String> environment) {
+        // Java's own idea of it ignores HOME, and is "?" for a container's user.
+        home = Path.of(variable(environment, "HOME", System.getProperty("user.home")));
+        passwordFile =
+                variable(environment, "PGPASSFILE", home.resolve(".pgpass").toString());
+        properties.put("prepareThreshold", "0"); // A named statement would stay on a pooler's shared connection.
         properties.put("ApplicationName", "switchyard");
         properties.put("socketTimeout", "600"); // Seconds. By default a vanished server is awaited for ever.
         for (String variable : REFUSED_VARIABLES) {
@@ -62,6 +82,15 @@ final class LibpqSettings {
 
     /** Takes a parameter in psql's spelling or the driver's, in place of the environment's. */
     void set(String parameter, String value) {
+        if (parameter.equals("passfile")) {
+            passwordFile = value;
+            return;
+        }
+        if (parameter.equals("ssl")
+                && !value.equals("false")
+                && MAY_BE_PLAIN.contains(properties.getProperty("sslmode", ""))) {
+            properties.put("sslmode", "require");
+        }
         String name = HONOURED.stream()
                 .filter(setting -> setting.parameter().equals(parameter))
                 .map(Setting::driver)
@@ -75,21 +104,21 @@ final class LibpqSettings {
         properties.put(name, value);
     }
 
-    Properties forDriver() {
+    ForDriver forDriver() {
         String target = properties.getProperty("targetServerType", "any");
         if (!WRITABLE.contains(target)) {
             throw Failure.wrongCall(
                     "target_session_attrs is '" + target + "', but the sink must write: use read-write");
         }
         properties.put("targetServerType", "primary");
-        String roots = properties.getProperty("sslrootcert");
-        if ("system".equals(roots)) {
-            properties.remove("sslrootcert");
-            properties.put("sslfactory", "org.postgresql.ssl.DefaultJavaSSLFactory");
-            properties.put("sslmode", "verify-full");
-        } else if (roots != null && "require".equals(properties.getProperty("sslmode"))) {
-            properties.put("sslmode", "verify-ca"); // As in psql.
-        }
-        return properties;
+        LibpqTlsFiles files = new LibpqTlsFiles(home.resolve(".postgresql"));
+        files.trustServerAsPsqlWould(properties);
+        String advice = files.presentClientAsPsqlWould(properties);
+        return new ForDriver(properties, passwordFile, advice);
+    }
+
+    private static String variable(Map<String, String> environment, String name, String fallback) {
+        String value = environment.getOrDefault(name, "");
+        return value.isEmpty() ? fallback : value;
     }
 }

@@ -59,7 +59,7 @@ final class MergedValues {
     MergedValues(ClusterApi api, Sql sql) {
         this.api = api;
         this.sql = sql;
-        staging = new Staging(sql, "merged", "adjustments", "window_s");
+        staging = new Staging(sql, "merged", "window_s bigint");
     }
 
     /** @param complete whether to ask for every window. The cluster's log time saves calls, but a cut-off node's is old. */

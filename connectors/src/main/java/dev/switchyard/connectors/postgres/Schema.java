@@ -160,7 +160,9 @@ final class Schema {
                 .isEmpty()) {
             sql.update("CREATE SCHEMA " + sql.quotedSchema());
         }
-        if (sql.query("SELECT 1 WHERE to_regclass('feed') IS NOT NULL").isEmpty()) {
+        boolean fresh =
+                sql.query("SELECT 1 WHERE to_regclass('feed') IS NOT NULL").isEmpty();
+        if (fresh) {
             sql.update(script(1));
             sql.update("INSERT INTO feed VALUES (1, ?, 0)", cluster);
         }
@@ -168,8 +170,12 @@ final class Schema {
         if (format > FORMAT) {
             throw Failure.refused("schema " + sql.quotedSchema() + " was written by another release of Switchyard");
         }
+        PublishedColumns before = fresh || format == FORMAT ? null : PublishedColumns.of(sql);
         while (format < FORMAT) {
             sql.update(script(++format));
+        }
+        if (before != null) {
+            PublishedColumns.of(sql).warnOfThoseAddedSince(before);
         }
         sql.commit();
     }

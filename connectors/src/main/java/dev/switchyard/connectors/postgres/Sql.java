@@ -14,25 +14,30 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
-/** One connection of the sink, in its schema. Nothing is visible until {@link #commit}. For one thread at a time. */
+/**
+ * One connection of the sink, in its schema. Nothing is visible until {@link #commit}, and nothing but the data may outlast
+ * that: a pooler gives the connection to another program. For one thread at a time.
+ */
 final class Sql implements AutoCloseable {
     /**
      * The server ends a transaction whose sink has frozen, so that another can take its locks. The planner cannot know
      * the size of a fresh window, and a nested loop over one would take hours.
      */
-    private static final String SESSION = """
-            SET idle_in_transaction_session_timeout = '10s';
-            SET lock_timeout = '15s';
-            SET work_mem = '64MB';
-            SET enable_nestloop = off;
-            SET jit = off""";
+    private static final String EACH_TRANSACTION = """
+            SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+            SET LOCAL idle_in_transaction_session_timeout = '10s';
+            SET LOCAL lock_timeout = '15s';
+            SET LOCAL work_mem = '64MB';
+            SET LOCAL enable_nestloop = off;
+            SET LOCAL jit = off;
+            SELECT set_config('search_path', ?, true)""";
 
     /** A row's window, for {@link #window}. */
     static final String WINDOW = "concat_ws(' ', window_s, extract(epoch FROM window_start)::bigint)";
 
     private final Connection connection;
-    private final PGConnection postgres;
     private final String quotedSchema;
+    private boolean inTransaction;
 
     /** Carries a failure through code that cannot declare it. */
     static final class Failed extends RuntimeException {
@@ -55,15 +60,12 @@ final class Sql implements AutoCloseable {
 
     private Sql(Connection connection, String schema) throws SQLException {
         this.connection = connection;
-        postgres = connection.unwrap(PGConnection.class);
+        PGConnection postgres = connection.unwrap(PGConnection.class);
         quotedSchema = postgres.escapeIdentifier(schema);
         String encoding = postgres.getParameterStatus("server_encoding");
         if (!"UTF8".equals(encoding)) {
             throw Failure.refused("the database's encoding is " + encoding + "; tenants' names need UTF8");
         }
-        connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-        update(SESSION);
-        query("SELECT set_config('search_path', ?, false)", quotedSchema);
         connection.setAutoCommit(false);
     }
 
@@ -91,7 +93,7 @@ final class Sql implements AutoCloseable {
     }
 
     int update(String sql, @Nullable Object... values) {
-        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+        try (PreparedStatement statement = begun().prepareStatement(sql)) {
             return bind(statement, values).executeUpdate();
         } catch (SQLException e) {
             throw new Failed(e);
@@ -100,7 +102,7 @@ final class Sql implements AutoCloseable {
 
     /** The first column. */
     List<String> query(String sql, @Nullable Object... values) {
-        try (PreparedStatement statement = connection.prepareStatement(sql);
+        try (PreparedStatement statement = begun().prepareStatement(sql);
                 ResultSet rows = bind(statement, values).executeQuery()) {
             List<String> column = new ArrayList<>();
             while (rows.next()) {
@@ -113,11 +115,12 @@ final class Sql implements AutoCloseable {
     }
 
     CopyIn copy(String sql) throws SQLException {
-        return postgres.getCopyAPI().copyIn(sql);
+        return begun().unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
     }
 
     void commit() {
         try {
+            inTransaction = false;
             connection.commit();
         } catch (SQLException e) {
             throw new Failed(e);
@@ -132,6 +135,16 @@ final class Sql implements AutoCloseable {
         } catch (SQLException e) {
             throw new Failed(e);
         }
+    }
+
+    private Connection begun() throws SQLException {
+        if (!inTransaction) {
+            try (PreparedStatement settings = connection.prepareStatement(EACH_TRANSACTION)) {
+                bind(settings, quotedSchema).execute();
+            }
+            inTransaction = true;
+        }
+        return connection;
     }
 
     private static PreparedStatement bind(PreparedStatement statement, @Nullable Object... values) throws SQLException {

@@ -12,25 +12,29 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyIn;
 
 /**
- * A temporary table that rows stream into, and that each commit empties. It is filled before any shared lock is taken,
- * since the server has no timeout for a client that freezes during a copy.
+ * A temporary table that rows stream into. It lasts for one transaction, since no vacuum can freeze it. It is filled before
+ * any shared lock is taken, since the server has no timeout for a client that freezes during a copy.
  */
 final class Staging {
     static final String LINE_COLUMNS = "tenant, meter, aggregate, dimensions, count, sum, without_value, value";
+    /** Spelled out, since copying them from another table would lock that. */
+    private static final String LINE_DEFINITIONS = """
+            tenant text COLLATE "C", meter text COLLATE "C", aggregate text, dimensions jsonb,
+            count bigint, sum numeric, without_value bigint, value numeric""";
+
     private static final int BUFFER_CHARS = 1 << 15;
 
     private final Sql sql;
     private final String table;
+    private final String create;
     private final StringBuilder buffer = new StringBuilder();
     private @Nullable CopyIn copy;
 
-    /** @param ownColumns those of {@code like} that come before a {@link Line}'s */
-    Staging(Sql sql, String name, String like, String ownColumns) {
+    /** @param ownColumns with their types, those that come before a {@link Line}'s */
+    Staging(Sql sql, String name, String ownColumns) {
         this.sql = sql;
         table = "pg_temp.incoming_" + name;
-        sql.update("CREATE TEMPORARY TABLE %s ON COMMIT DELETE ROWS AS SELECT %s, %s FROM %s WITH NO DATA"
-                .formatted(table, ownColumns, LINE_COLUMNS, like));
-        sql.commit();
+        create = "CREATE TEMPORARY TABLE %s (%s, %s) ON COMMIT DROP".formatted(table, ownColumns, LINE_DEFINITIONS);
     }
 
     /** PostgreSQL's text cannot hold NUL. Escaping it with a control character leaves every ordinary name as it is. */
@@ -77,7 +81,7 @@ final class Staging {
         byte[] bytes = buffer.toString().getBytes(UTF_8);
         buffer.setLength(0);
         try {
-            CopyIn open = copy == null ? sql.copy("COPY " + table + " FROM STDIN (FORMAT csv)") : copy;
+            CopyIn open = copy == null ? begin() : copy;
             copy = last ? null : open;
             open.writeToCopy(bytes, 0, bytes.length);
             if (last) {
@@ -86,6 +90,11 @@ final class Staging {
         } catch (SQLException e) {
             throw new Sql.Failed(e);
         }
+    }
+
+    private CopyIn begin() throws SQLException {
+        sql.update(create);
+        return sql.copy("COPY " + table + " FROM STDIN (FORMAT csv)");
     }
 
     private static String json(Map<String, String> dimensions) {

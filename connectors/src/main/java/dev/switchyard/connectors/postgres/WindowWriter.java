@@ -59,7 +59,7 @@ final class WindowWriter {
     WindowWriter(ClusterApi api, Sql sql) {
         this.api = api;
         this.sql = sql;
-        staging = new Staging(sql, "totals", "totals", "owner");
+        staging = new Staging(sql, "totals", "owner text");
     }
 
     void store(Change change) {

@@ -15,7 +15,9 @@ class LibpqSettingsTest {
 
         settings.set("sslmode", "require");
 
-        assertThat(settings.forDriver()).containsEntry("sslmode", "verify-ca").containsEntry("sslrootcert", "ca.pem");
+        assertThat(settings.forDriver().properties())
+                .containsEntry("sslmode", "verify-ca")
+                .containsEntry("sslrootcert", "ca.pem");
     }
 
     @Test

@@ -1,11 +1,13 @@
 package dev.switchyard.system.connect;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.switchyard.cli.local.Ports;
 import dev.switchyard.connectors.postgres.DatabaseUrl;
 import dev.switchyard.storage.Folders;
+import dev.switchyard.system.TestCluster;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 /** A real PostgreSQL server on loopback. The test is skipped if none is installed. */
 final class Postgres implements AutoCloseable {
     private static final Path DEBIAN_VERSIONS = Path.of("/usr/lib/postgresql");
+    private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
     private final Children children;
     private final Path programs = findPrograms();
@@ -63,6 +66,50 @@ final class Postgres implements AutoCloseable {
         standby.run("pg_basebackup", "-d", url(), "-R", "--no-sync", "--checkpoint=fast");
         standby.start();
         return standby;
+    }
+
+    /** @param certificates a folder with {@code server.crt}, {@code server.key} and {@code ca.crt} */
+    void restartWithTls(Path certificates, String loginRules) throws Exception {
+        for (String name : List.of("server.crt", "server.key", "ca.crt")) {
+            Files.setOwner(Files.copy(certificates.resolve(name), data.resolve(name)), Files.getOwner(data));
+        }
+        Files.writeString(data.resolve("pg_hba.conf"), loginRules);
+        Files.writeString(data.resolve("postgresql.conf"), "ssl = on\nssl_ca_file = 'ca.crt'\n", APPEND);
+        run("pg_ctl", "stop");
+        start();
+    }
+
+    /** Starts PgBouncer, whose clients take turns on one connection, and gives its URL. The test is skipped without it. */
+    String behindTransactionPooler() throws IOException {
+        Path pgbouncer = Path.of("/usr/sbin/pgbouncer");
+        assumeTrue(Files.isExecutable(pgbouncer), "PgBouncer is not installed (Debian: apt install pgbouncer)");
+        int poolPort = Ports.freeRange(1);
+        Path settings = Files.writeString(dir.resolve("pool.ini"), """
+                [databases]
+                postgres = host=127.0.0.1 port=%d user=billing password=%s
+                [pgbouncer]
+                listen_addr = 127.0.0.1
+                listen_port = %d
+                unix_socket_dir =
+                auth_type = any
+                pool_mode = transaction
+                default_pool_size = 1
+                """.formatted(port, password, poolPort));
+        List<String> command = new ArrayList<>(List.of(pgbouncer.toString(), settings.toString()));
+        if (IS_ROOT) {
+            command.add("--user=nobody");
+        }
+        Process pooler = children.start(command);
+        TestCluster.await("PgBouncer listens", () -> children.output(pooler).contains("process up"));
+        return "postgresql://billing@127.0.0.1:" + poolPort + "/postgres";
+    }
+
+    String program(String name) {
+        return programs.resolve(name).toString();
+    }
+
+    int port() {
+        return port;
     }
 
     String address() {
@@ -108,10 +155,10 @@ final class Postgres implements AutoCloseable {
 
     private void run(String program, String... args) throws IOException {
         List<String> command = new ArrayList<>();
-        if (System.getProperty("user.name").equals("root")) {
+        if (IS_ROOT) {
             command.addAll(List.of("runuser", "-u", "nobody", "--")); // PostgreSQL refuses to run as root.
         }
-        command.addAll(List.of(programs.resolve(program).toString(), "-D", data.toString()));
+        command.addAll(List.of(program(program), "-D", data.toString()));
         command.addAll(List.of(args));
         assertThat(children.start(command).onExit().join().exitValue())
                 .as("%s", command)

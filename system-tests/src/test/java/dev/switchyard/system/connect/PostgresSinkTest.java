@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -266,6 +267,40 @@ class PostgresSinkTest {
         Children.kill(first);
     }
 
+    /** No vacuum can freeze a temporary table, so one that lasts holds back the whole server's oldest transaction. */
+    @Test
+    void aFollowingSinkKeepsNoTemporaryTable() throws Exception {
+        send(CLUSTER, "following", 1);
+        Process sink = CHILDREN.switchyard(
+                "sink", "postgres", "--database", postgres.url(), "--schema", "following", "--dir", CLUSTER.dir());
+        try {
+            TestCluster.await("it has copied", () -> totals("following").equals(List.of("calls 1 1")));
+
+            assertThat(postgres.sql("SELECT relname FROM pg_class WHERE relpersistence = 't'"))
+                    .isEmpty();
+        } finally {
+            Children.kill(sink);
+        }
+    }
+
+    @Test
+    void behindATransactionPoolerItCopiesAndLeavesNothingOnTheSharedConnection() throws Exception {
+        String pooled = postgres.behindTransactionPooler();
+        String leftBehind = "SELECT name FROM pg_settings WHERE source = 'session' AND setting <> reset_val"
+                + " AND name NOT IN ('application_name', 'TimeZone', 'DateStyle')" // The pooler sets these for each
+                // client.
+                + " UNION SELECT statement FROM pg_prepared_statements";
+        for (int value = 1; value <= 2; value++) {
+            send(CLUSTER, "pooled", value);
+            CLUSTER.done("sink", "postgres", "--once", "--schema=pooled", "--database", pooled);
+        }
+
+        assertThat(totals("pooled")).containsExactly("calls 2 3");
+        Process other = CHILDREN.start(List.of(postgres.program("psql"), pooled, "-XAtc", leftBehind));
+        assertThat(other.waitFor()).isZero();
+        assertThat(CHILDREN.output(other)).isEmpty();
+    }
+
     @Test
     void aDemandForTlsInTheEnvironmentIsNeverAnsweredInPlainText() throws Exception {
         Process sink = CHILDREN.start(
@@ -308,21 +343,59 @@ class PostgresSinkTest {
     @Test
     void tablesOfTheFirstFormatAreUpgradedWithTheirRows() throws IOException {
         Instant time = send(CLUSTER, "old", 1);
-        try (InputStream script = DatabaseUrl.class.getResourceAsStream("format-1.sql")) {
-            postgres.sql("CREATE SCHEMA old; SET search_path = old;" + new String(script.readAllBytes(), UTF_8)
-                    + """
+        postgres.sql("CREATE SCHEMA old; SET search_path = old;" + script(1)
+                + """
                     INSERT INTO feed VALUES (1, '%s', 0);
                     INSERT INTO windows VALUES (2, to_timestamp(%d), 1, false, now());
                     INSERT INTO totals VALUES (2, to_timestamp(%2$d), 'old', 'calls', 'v1', 1, 1, sha256('calls')),
                         (2, to_timestamp(0), 'old', 'expired', 'v1', 3, 4, sha256('expired'))""".formatted(
-                            CLUSTER.status().clusterId(), Events.window(time).startS()));
-        }
+                        CLUSTER.status().clusterId(), Events.window(time).startS()));
         Events.send(CLUSTER, Events.json("old", "calls", 2, time, 10));
         Events.awaitCurrent(CLUSTER, time);
 
         sink(CLUSTER, "old").exits(0);
 
         assertThat(totals("old")).containsExactly("calls 2 11", "expired 3 4");
+    }
+
+    @Test
+    void anUpgradeOfPublishedTablesNamesAllThatASubscriberNeeds() throws Exception {
+        for (String schema : List.of("publisher", "subscriber")) {
+            postgres.sql(
+                    "CREATE SCHEMA %1$s; SET search_path = %1$s; %2$s %3$s".formatted(schema, script(1), script(2)));
+        }
+        postgres.sql(
+                "INSERT INTO publisher.feed VALUES (2, '" + CLUSTER.status().clusterId() + "', 0)");
+
+        Process sink = CHILDREN.switchyard(
+                "sink",
+                "postgres",
+                "--once",
+                "--database",
+                postgres.url(),
+                "--schema=publisher",
+                "--dir",
+                CLUSTER.dir());
+        assertThat(sink.waitFor()).isZero();
+
+        String said = CHILDREN.output(sink);
+        Pattern.compile("ALTER TABLE[^;]*")
+                .matcher(said)
+                .results()
+                .forEach(statement -> postgres.sql(statement.group().replace("publisher", "subscriber")));
+        assertThat(postgres.sql("""
+                SELECT DISTINCT 'publisher.' || table_name FROM information_schema.columns
+                WHERE table_schema IN ('publisher', 'subscriber') AND table_name <> 'adjusted_totals'
+                GROUP BY table_name, column_name, data_type HAVING count(*) = 1"""))
+                .doesNotContain("publisher.feed")
+                .isNotEmpty()
+                .allMatch(said::contains);
+    }
+
+    private static String script(int format) throws IOException {
+        try (InputStream script = DatabaseUrl.class.getResourceAsStream("format-" + format + ".sql")) {
+            return new String(script.readAllBytes(), UTF_8);
+        }
     }
 
     @Test
