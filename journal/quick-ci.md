@@ -1,0 +1,27 @@
+# A quicker CI
+
+CI took 30 minutes on 32 cores, and runs at least twice for every change that lands. The target was 15, with no test dropped or weakened.
+
+## Where the time went
+
+All of 0.4.0's tests, run once with six system tests at a time, used 87 minutes of CPU: under three minutes of 32 cores. The 50 classes of system tests added up to
+2,842 s, nearly all of it waiting for windows to seal and for nodes to start. So the cores were idle, and the cost was that lint, the README's tests, the long tests and the known
+issues ran in turn, with four system tests at a time.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| The parts side by side, each in a copy of the checkout, and 12 system tests at a time | Chosen. On a machine that other work kept at a load of 45 to 50: known issues 166 s, lint 307 s, long tests of modules 309 s, long system tests 362 s, the README's command 702 s. |
+| One Maven run with `-T` and all tags | 13 minutes without lint and known issues. A module's tests wait for those of the modules that it needs, so the system tests began in the fifth minute. It also would not run the README's command. |
+| `-T0.125C` in `.mvn/maven.config`, to shorten the README's command | Maven 3.8.7 throws `IllegalArgumentException` on two cores, where that rounds to no thread. A fixed number would run the timing-sensitive Raft tests beside others on two cores. |
+| A fake clock for system tests | Not tried. Their worth is that they run the real thing. |
+
+The parts need copies because each cleans or rebuilds `target`. Maven 3.8 does not lock its local repository, so one quick test first fetches what they share. Parts that only
+compute run under `nice`. The README's command is now the longest part, since it tests one module at a time.
+
+## What went wrong
+
+Tests picked a random range of ports that was free at that moment. But a cluster's spare nodes, and nodes that a test has killed, do not hold theirs. With six at a time, `GrowthTest`
+failed with "waiting until the logs split", which looked like a slow machine: its sixth node had found its port taken. With 12 clusters of 18 ports among 12,768, about one start in 30 overlaps another.
+`Ports.freeRange` now also binds the UDP ports of those numbers until its process ends. That needs no lock file, and the kernel cleans up after a crash.
