@@ -90,7 +90,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private boolean closed;
     private volatile Holdings holdings;
 
-    private DiskIdentityStore(Path folder, Recovered recovered, Host host) {
+    private DiskIdentityStore(Path folder, Recovered recovered, long snapshotIndex, Host host) {
         this.folder = folder;
         this.host = host;
         unloaded = recovered.volumes();
@@ -101,6 +101,9 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         finder = new Finder(volumes, screens, screening, files, host.nanoTime);
         forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files);
         upkeep = new Upkeep(volumes, screens, writer, host.background, forgetting::retire);
+        upkeep.mend(recovered.overreach());
+        // Its file must stay apart for as long as that snapshot may be gone back to.
+        points.add(snapshotIndex, snapshotIndex);
         closedThrough = recovered.coveredThrough();
         openAfterIndex = closedThrough;
         holdings = forgetting.holdings();
@@ -130,6 +133,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             return new DiskIdentityStore(
                     folder,
                     Recovered.from(folder, snapshot, snapshotIndex, lastIndex, host.settings.latenessS()),
+                    snapshotIndex,
                     host);
         } catch (DamagedFileException e) {
             throw new IOException("the snapshot " + snapshot + " is damaged: " + e.getMessage(), e);
@@ -289,7 +293,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             appliedRememberS = allowance.rememberS();
             holdings = forgetting.holdings();
         }
-        upkeep.startNext(points, forgetting.served(), host.settings.logs());
+        upkeep.startNext(points, closedThrough, forgetting.served(), host.settings.logs());
     }
 
     /**
@@ -305,7 +309,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     /** Whether a snapshot there would hold no later identity. It may not be, if files were joined before it was expected. */
     public boolean isExactAt(long logIndex) {
-        return volumes.segments().noneMatch(segment -> points.straddles(logIndex, segment));
+        return !upkeep.hasOverreach() && volumes.segments().noneMatch(segment -> points.straddles(logIndex, segment));
     }
 
     /**

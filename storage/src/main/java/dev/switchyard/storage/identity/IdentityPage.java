@@ -45,7 +45,7 @@ public record IdentityPage(Bytes fingerprints, long keepThrough, long latestS, P
         Segment segment = left.get(at);
         int blocks = segment.header().blocks();
         int first = known < 0 ? 0 : from.block;
-        int end = (int) Math.min(blocks, first + Math.max(1, (long) blocks * ENTRIES / segment.count()));
+        int end = (int) Math.min(blocks, first + Math.max(1, (long) blocks * ENTRIES / Math.max(1, segment.count())));
         Encoder out = new Encoder();
         try (SegmentReader reader = new SegmentReader()) {
             reader.read(segment, first, end, blocks, some -> {

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * each file costs every snapshot a link.
  *
  * @param groups their segments. Those of one group become one file.
+ * @param without their identities are taken out of the last group, for an {@link Overreach}
  */
-record Rebuild(List<Volume> old, List<List<Segment>> groups) {
+record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> without) {
     /** Bounds what look-ups cost a new leader until it has a {@link Screen}. */
     private static final int MOST_TABLES = 32;
 
@@ -31,6 +32,10 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
     private static final int FEW_FILES = 96;
     /** Segments that are not tiny are left until a node with a replica of every log would have this many. */
     private static final int MANY_FILES_OF_ALL_LOGS = 6000;
+
+    private Rebuild(List<Volume> old, List<List<Segment>> groups) {
+        this(old, groups, List.of());
+    }
 
     /**
      * The one that is due, if any.
@@ -158,9 +163,10 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
         boolean onDisk = !old.get(0).isInMemory();
         List<Segment> segments = new ArrayList<>();
         for (List<Segment> group : groups) {
-            segments.add(group.size() == 1 ? group.get(0) : join(group, writer));
+            List<Segment> unwanted = segments.size() == groups.size() - 1 ? without : List.of();
+            segments.add(group.size() == 1 && unwanted.isEmpty() ? group.get(0) : join(group, unwanted, writer));
         }
-        if (groups.stream().anyMatch(group -> group.size() > 1)) {
+        if (!without.isEmpty() || groups.stream().anyMatch(group -> group.size() > 1)) {
             writer.syncFolder();
         }
         Volume built = Volume.build(segments, writer);
@@ -172,7 +178,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
     }
 
     /** It is synced, since the files that it replaces may have been. */
-    private static Segment join(List<Segment> group, SegmentWriter writer) throws IOException {
+    private static Segment join(List<Segment> group, List<Segment> without, SegmentWriter writer) throws IOException {
         Decoded all = new Decoded();
         EventTimes times = EventTimes.NONE;
         long keepThrough = Long.MIN_VALUE;
@@ -185,6 +191,9 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups) {
             keepThrough = Math.max(
                     keepThrough, Objects.requireNonNull(part.generationEnd()).keepThrough());
             afterIndex = Math.min(afterIndex, part.key().afterIndex());
+        }
+        if (!without.isEmpty()) {
+            Overreach.takeOut(without, all);
         }
         Segment last = group.get(group.size() - 1);
         Segment.End end = Objects.requireNonNull(last.header().end());

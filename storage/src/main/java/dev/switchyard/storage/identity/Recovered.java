@@ -27,8 +27,13 @@ import org.slf4j.LoggerFactory;
  * entries, and given their indexes to others. Only the folder's own files follow this replica's log.
  *
  * @param coveredThrough every identity up to this log index is in the volumes, or forgotten
+ * @param overreach null unless the volumes have later identities, which the log must now tell apart
  */
-record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
+record Recovered(
+        List<Volume> volumes,
+        Extent extent,
+        long coveredThrough,
+        @Nullable Overreach overreach) {
     private static final Logger LOG = LoggerFactory.getLogger(Recovered.class);
 
     /** A power cut tears what the kernel had not written back. That is routine, so it is found before the replica votes. */
@@ -57,6 +62,15 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
             return Objects.requireNonNull(parts.get(parts.size() - 1).header().end());
         }
 
+        /** Only a joined file has both sides of a snapshot, and that is a single one, of a release that stored times. */
+        boolean isWhollyLater() {
+            return isCut() && (parts.size() > 1 || parts.get(0).header().format() == SegmentFormat.UNDATED);
+        }
+
+        long run() {
+            return parts.get(0).key().run();
+        }
+
         long writtenMs() {
             return parts.get(parts.size() - 1).file().toFile().lastModified();
         }
@@ -75,11 +89,25 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
         if (shared.stream().mapToInt(each -> each.parts.size()).sum() != promised.segments()) {
             throw new DamageException("the snapshot " + snapshot + " has missing or damaged identity files");
         }
-        Extent extent = newer(promised, cachedExtent(folder).through(lastIndex), snapshotIndex, latenessS);
+        shared = shared.stream().filter(each -> !each.isWhollyLater()).toList();
+        Generation cut = shared.stream().filter(Generation::isCut).findAny().orElse(null);
+        Extent own = cachedExtent(folder);
+        // Once its own exact file is forgotten, the snapshot's must not come back in its place.
+        Extent extent = cut != null && own.forgottenThrough() >= snapshotIndex
+                ? own.forSnapshot(lastIndex, 0).through(lastIndex)
+                : newer(promised, own.through(lastIndex), snapshotIndex, latenessS);
         List<Generation> cached = generations(folder, false, Long.MAX_VALUE).stream()
                 .filter(each -> each.end().index() <= lastIndex)
                 .toList();
         List<Generation> chain = chain(shared, cached, extent.forgottenThrough(), snapshotIndex);
+        Overreach overreach = null;
+        if (cut != null
+                && extent.forgottenThrough() < snapshotIndex
+                && chain.stream().noneMatch(each -> each.end().index() == snapshotIndex && each.run() != cut.run())) {
+            chain = chain(shared, List.of(), extent.forgottenThrough(), snapshotIndex);
+            overreach = new Overreach(snapshotIndex, cut.storedEnd().index());
+            extent = extent.through(snapshotIndex);
+        }
         List<TagFile> tags = new ArrayList<>(readable(folder, TagFile.FILE_PREFIX, TagFile::open));
         if (snapshot != null) {
             tags.addAll(readable(snapshot, TagFile.FILE_PREFIX, TagFile::open));
@@ -88,7 +116,8 @@ record Recovered(List<Volume> volumes, Extent extent, long coveredThrough) {
         List<Segment> segments = gather(chain, folder);
         List<Volume> volumes = StoredVolumes.match(segments, tags, folder);
         long chained = chain.isEmpty() ? -1 : chain.get(chain.size() - 1).end().index();
-        return new Recovered(volumes, extent, Math.max(chained, Math.max(snapshotIndex, extent.forgottenThrough())));
+        return new Recovered(
+                volumes, extent, Math.max(chained, Math.max(snapshotIndex, extent.forgottenThrough())), overreach);
     }
 
     private static Extent cachedExtent(Path folder) throws IOException {

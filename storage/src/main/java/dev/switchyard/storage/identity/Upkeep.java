@@ -31,6 +31,7 @@ final class Upkeep {
     private final Executor background;
     private final Consumer<List<Path>> retire;
     private @Nullable Running running;
+    private @Nullable Overreach overreach;
     private boolean due;
     private boolean failing;
     private boolean paused;
@@ -42,6 +43,15 @@ final class Upkeep {
         this.writer = writer;
         this.background = background;
         this.retire = retire;
+    }
+
+    /** Makes that its first job, and rebuilds nothing before it. */
+    void mend(@Nullable Overreach found) {
+        overreach = found;
+    }
+
+    boolean hasOverreach() {
+        return overreach != null;
     }
 
     boolean isBusy() {
@@ -88,13 +98,19 @@ final class Upkeep {
         due = !failing;
     }
 
-    void startNext(SnapshotPoints points, long served, int logs) {
+    void startNext(SnapshotPoints points, long closedThrough, long served, int logs) {
         if (running != null || paused) {
             return;
         }
         Screens.Plan plan = screens.advance(() -> closed);
         if (plan != null) {
             start(() -> screen(plan), plan.memoryBytes(), background);
+        } else if (overreach != null) {
+            if (due
+                    && closedThrough >= overreach.throughIndex()
+                    && volumes.all().stream().noneMatch(Volume::isFresh)) {
+                startMending(overreach.mend(volumes));
+            }
         } else if (due) {
             due = false;
             Rebuild rebuild = Rebuild.next(volumes, points, served, logs);
@@ -102,6 +118,26 @@ final class Upkeep {
                 start(() -> replacing(rebuild.old(), List.of(rebuild.run(writer))), rebuild.memoryBytes(), background);
             }
         }
+    }
+
+    private void startMending(@Nullable Rebuild rebuild) {
+        if (rebuild == null) {
+            overreach = null;
+            return;
+        }
+        due = false;
+        start(
+                () -> {
+                    Result mended = replacing(rebuild.old(), List.of(rebuild.run(writer)));
+                    return new Result(
+                            () -> {
+                                mended.adopt.run();
+                                overreach = null;
+                            },
+                            mended.free);
+                },
+                rebuild.memoryBytes(),
+                background);
     }
 
     private Result screen(Screens.Plan plan) {

@@ -187,6 +187,7 @@ class LongMemoryTest {
             }
         }
         try (DiskIdentityStore store = open("a", snapshot, lastIndex)) {
+            Model.apply(other, store);
             writeSnapshot(store, other.index(), next);
         }
         try (DiskIdentityStore store = open("c", next, other.index())) {
@@ -195,36 +196,36 @@ class LongMemoryTest {
         }
     }
 
-    @Test
-    void aReplicasOwnFileIsBelievedPastItsSnapshotSoThatAStartReplaysNothing() throws IOException {
-        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
-        long index;
-        long lastIndex;
-        try (DiskIdentityStore store = open("a", null, -1)) {
-            index = fill(store, 10, 10).index();
-            lastIndex = fill(store, 200, 10).index();
-            writeSnapshot(store, index, snapshot);
-        }
-        try (DiskIdentityStore store = open("a", snapshot, index)) {
-            assertThat(store.covers(lastIndex)).isTrue();
-        }
-    }
-
-    /** A known issue. The build fails once it is mended: then assert the right count, and take it out of the README. */
-    @Test
-    void aFileThatAnOlderReleaseJoinedStillCallsLostEventsDuplicates() throws IOException {
+    /** With no snapshot expected, the store joins files as release 0.3.0 did. */
+    @ParameterizedTest
+    @CsvSource({"10, false", "0, false", "10, true"})
+    void aFileThatAnOlderReleaseJoinedCallsNoLostEventADuplicateAfterOneStartWithTheLog(int each, boolean forgotten)
+            throws IOException {
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         long lastIndex;
-        Model.Entry lost;
         try (DiskIdentityStore store = open("a", null, -1)) {
-            lastIndex = fill(store, 10, 10).index();
-            lost = fill(store, 1, 10);
-            fill(store, 200, 10);
+            lastIndex = fill(store, 10, each).index();
+            fill(store, 201, 10);
             writeSnapshot(store, lastIndex, snapshot);
         }
+        try (DiskIdentityStore store = open("a", snapshot, lastIndex)) {
+            model.replay(lastIndex, store);
+            fill(store, 200, 10);
+            model.check(store);
+            assertThat(store.size()).isEqualTo(10 * each + 4010);
+        }
+        allowance = forgotten ? Model.LATENESS_ONLY : allowance;
+        try (DiskIdentityStore store = open("a", snapshot, lastIndex)) {
+            assertThat(store.covers(model.lastClosed()))
+                    .as("a later start replays nothing")
+                    .isTrue();
+            fill(store, 1, 10);
+        }
         try (DiskIdentityStore store = openCut(snapshot, lastIndex)) {
-            int found = Model.count(store, lost.ids());
-            assertThatThrownBy(() -> assertThat(found).isZero()).isInstanceOf(AssertionError.class);
+            for (Model.Entry entry : model.log) {
+                boolean kept = entry.index() <= lastIndex && !forgotten;
+                assertThat(Model.count(store, entry.ids())).isEqualTo(kept ? each : 0);
+            }
         }
     }
 
