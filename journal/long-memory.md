@@ -1,5 +1,7 @@
 # A certain "too late"
 
+This is release 0.3. Since 0.5, [nothing is forgotten for room](remember-is-a-promise.md), and nothing is searched by time.
+
 ## The problem
 
 An identity was forgotten just after `lateness`. With `--lateness 1m`, an id sent again after 95 s with a new time was billed twice.

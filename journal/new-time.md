@@ -1,5 +1,7 @@
 # A resend with a new time
 
+This is release 0.4. Since 0.5, [every volume is swept](remember-is-a-promise.md). The costs below still hold.
+
 ## The problem
 
 Such a resend looks like any new event. Only a search that every event pays for can catch it, and identities that had [left memory](long-memory.md) were

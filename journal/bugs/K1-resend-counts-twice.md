@@ -15,6 +15,6 @@ Now every event is searched for on disk as far as the cores allow, and leaders l
 
 **Cost.** Nothing while all identities are in memory. After that, about 3 µs an event for each volume on disk, up to half of the cores.
 
-**Left.** At high rates the search cannot reach all that is on disk, and no disk remembers for ever. `system-tests/known-issues/old_resend_on_busy_node_counts_twice.py` shows it, and is expected to fail.
+**Left.** At high rates the search could not reach all that was on disk. [Release 0.5 replaced all of this](R1-resend-with-a-new-time.md), with the tests below.
 
 **Tests.** `IdentityRoomTest.aDiskThatIsLowForAWhileCostsNoIdentityAndOneThatStaysLowCostsOnlyWhatHelps`, `LongMemoryTest.whatHasLeftMemoryIsFoundWithANewTimeAlsoAfterARestart` and `RecallTest`.

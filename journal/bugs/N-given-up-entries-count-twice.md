@@ -18,8 +18,7 @@ where a log is trimmed, and joins no files across one. A snapshot also leaves ou
 **Cost.** A log has up to 40 more identity files. Files that an older release joined may lie across checkpoints, and a replica with room does not trim there, so its log can
 reach twice its retention once. A file that does reach past a snapshot is copied when that is installed. If that very file is damaged in all three snapshots, its copy enters no new one, so the log is not trimmed until the file expires.
 
-**Limit.** A snapshot that an older release took can still hold later identities, until the next one replaces it. So can one that a disk short of room takes inside such a joined file.
-`LongMemoryTest.aFileThatAnOlderReleaseJoinedStillCallsLostEventsDuplicates` is expected to fail. No fix is possible there, since the file does not say which entry brought an identity.
+**Limit.** A snapshot that an older release took could still hold later identities. [A start now takes them out](R2-old-snapshot-has-later-identities.md).
 
 **Tests.** In `LongMemoryTest`, `whatALogHasLostIsDroppedSoThatOtherEventsCanHaveItsIndexes`, `aSnapshotsFileThatReachesPastALostLogHidesNoNewIdentitiesFromLaterStartsOrOtherReplicas` and
 `aLogThatIsLostBackToItsSnapshotCallsNoLostEventADuplicate`. `LastCopyTest` for what the machine is told.
