@@ -82,13 +82,34 @@ class DifferencesTest {
         assertThat(found.forbidden()).isEqualTo(allowed ? 0 : found.differing());
     }
 
-    /** Beside a larger tenant, which must not hide the difference. */
+    @ParameterizedTest
+    @CsvSource({"10, true, true", "11, true, false", "100, true, false", "100, false, true"})
+    void aMemberThatOneSideLacksCountsThoughBothHaveAsManyUnlessTheGuardIsOlder(
+            int respelled, boolean byMember, boolean allowed) {
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", 10, List.of(), true, byMember);
+        Epoch epoch = new Epoch(2, 0, Map.of("v2", BucketSet.ALL), Map.of(), guard, null, null);
+        RowTable candidate = users(100, respelled);
+
+        Comparison guarded = Differences.between(new Window(60, 0), epoch, "v1", 62, candidate, users(100), 1);
+        Comparison inShadow = Differences.between(new Window(60, 0), epoch, "v2", 62, users(100), candidate, 1);
+
+        assertThat(List.of(guarded, inShadow))
+                .extracting(Comparison::forbidden)
+                .containsOnly(allowed ? 0 : 2 * respelled);
+    }
+
     private static RowTable users(int members) {
+        return users(members, 0);
+    }
+
+    /** Beside a larger tenant, which must not hide the difference. */
+    private static RowTable users(int members, int respelled) {
         RowTable table = new RowTable();
         Map.of("acme", members, "large", 1000).forEach((tenant, count) -> {
             for (int user = 0; user < count; user++) {
-                Bytes series = new RowKey("users", Aggregate.DISTINCT, new TreeMap<>(), "u" + user).seriesOf(tenant);
-                table.add(series.array(), series.offset(), series.length(), 1, new Amount());
+                String member = (tenant.equals("acme") && user < respelled ? "U" : "u") + user;
+                Bytes series = new RowKey("users", Aggregate.DISTINCT, new TreeMap<>(), member).seriesOf(tenant);
+                table.add(series.array(), series.offset(), series.length(), 1, new Amount().set(0, 0));
             }
         });
         return table;

@@ -61,6 +61,7 @@ public sealed interface Change {
      * @param recomputing whether the ledger had yet to finish a recompute of the command's version
      * @param refusalHolds false in older entries, where a refused stop overtook other commands only before the first ramp
      * @param held the versions whose recomputes the ledger had yet to finish; null in older entries, where a plain patch held nothing
+     * @param byMember for a plan's {@link GuardTerms}; false in entries up to release 0.4
      */
     record Order(
             Request request,
@@ -71,8 +72,22 @@ public sealed interface Change {
             boolean guards,
             boolean recomputing,
             boolean refusalHolds,
-            @Nullable List<String> held)
-            implements Change {}
+            @Nullable List<String> held,
+            boolean byMember)
+            implements Change {
+        public Order(
+                Request request,
+                long revision,
+                @Nullable BucketSet buckets,
+                @Nullable String objection,
+                @Nullable Map<String, Long> sealedS,
+                boolean guards,
+                boolean recomputing,
+                boolean refusalHolds,
+                @Nullable List<String> held) {
+            this(request, revision, buckets, objection, sealedS, guards, recomputing, refusalHolds, held, true);
+        }
+    }
 
     /**
      * The plan's next step.
@@ -120,8 +135,12 @@ public sealed interface Change {
     /** Workers have had their time to take up a version's new build, so its older ones may commit no more. */
     record Fence(String version, String build) implements Change {}
 
-    /** A version's build has used an event after {@code process} returned, so its totals may lack additions. */
-    record LateUse(String version, String build, String error) implements Change {}
+    /**
+     * A version's build has used an event after {@code process} returned, so its totals may lack additions.
+     *
+     * @param tellsLedger false in entries up to release 0.4
+     */
+    record LateUse(String version, String build, String error, boolean tellsLedger) implements Change {}
 
     /** Nodes that are new, have started for the first time, or have a new address. */
     record Joined(List<Member> members) implements Change {}

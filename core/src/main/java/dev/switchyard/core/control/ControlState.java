@@ -345,7 +345,7 @@ public final class ControlState {
         } else if (command instanceof Command.RampSet set) {
             return ramps.set(set, order.buckets(), order.objection());
         } else if (command instanceof Command.RampStart start) {
-            return ramps.start(start, order.guards());
+            return ramps.start(start, order.guards(), order.byMember());
         } else if (command instanceof Command.Pause) {
             return ramps.pause();
         } else if (command instanceof Command.Resume) {

@@ -82,7 +82,7 @@ public final class RampRules {
         return reply;
     }
 
-    Outcome start(Command.RampStart start, boolean guards) {
+    Outcome start(Command.RampStart start, boolean guards, boolean byMember) {
         Ramp ramp = state.config.ramp();
         if (ramp != null
                 && !ramp.undone()
@@ -96,7 +96,7 @@ public final class RampRules {
                 "another plan for " + start.version() + " is under way; end it with rollback or ramp set first");
         String base = state.config.base();
         BucketSet owned = state.timeline.routing().newest().buckets(Lane.owner(start.version()));
-        GuardTerms guard = guards ? terms(start, base) : null;
+        GuardTerms guard = guards ? terms(start, base, byMember) : null;
         Epoch epoch = split(base, start.version(), owned, Map.of(start.version(), owned.complement()), guard);
         Map<String, Object> fields = epochFields(epoch);
         fields.put("steps", plan.steps());
@@ -124,7 +124,7 @@ public final class RampRules {
     }
 
     /** For a guard that begins with the next epoch. */
-    private @Nullable GuardTerms terms(Command.RampStart start, String base) {
+    private @Nullable GuardTerms terms(Command.RampStart start, String base, boolean byMember) {
         long number = state.timeline.routing().newestNumber() + 1;
         return start.allowDiff()
                 ? null
@@ -134,7 +134,8 @@ public final class RampRules {
                         base,
                         start.tolerancePercent(),
                         start.expectDiff(),
-                        state.isUpgraded());
+                        state.isUpgraded(),
+                        byMember);
     }
 
     void step(Change.Step change) {
@@ -145,7 +146,7 @@ public final class RampRules {
                 plan.command().allowDiff() || change.guards() ? Map.of() : Map.of(ramp.from(), change.buckets());
         // Release 0.3 gave an older plan its guard here. One whose guard was waived goes on without.
         GuardTerms guard = change.guards() && ramp.guard() == 0
-                ? terms(plan.command(), ramp.from())
+                ? terms(plan.command(), ramp.from(), false)
                 : state.timeline.routing().newest().guard();
         Epoch epoch = split(ramp.from(), ramp.candidate(), change.buckets(), shadows, guard);
         Plan stepped = plan.steppedAt(epoch.effectiveFromS(), state.settings);
@@ -165,7 +166,7 @@ public final class RampRules {
         Ramp ramp = state.config.ramp();
         Plan plan = state.config.livePlan();
         GuardTerms guard =
-                ramp == null || plan == null || ramp.guard() != 0 ? null : terms(plan.command(), ramp.from());
+                ramp == null || plan == null || ramp.guard() != 0 ? null : terms(plan.command(), ramp.from(), false);
         if (ramp != null && guard != null) {
             Epoch newest = state.timeline.routing().newest();
             Epoch epoch = add(newest.owners(), ramp.phase() == Phase.SHADOW ? newest.shadows() : Map.of(), guard);

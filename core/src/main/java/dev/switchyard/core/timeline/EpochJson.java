@@ -95,6 +95,7 @@ public final class EpochJson {
         double tolerancePercent = 0;
         List<String> expectDiff = new ArrayList<>();
         boolean ofBase = false;
+        boolean byMember = false;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
             switch (in.currentName()) {
@@ -103,6 +104,7 @@ public final class EpochJson {
                 case "base" -> base = in.getText();
                 case "tolerance_percent" -> tolerancePercent = in.getDoubleValue();
                 case "of_base" -> ofBase = in.getBooleanValue();
+                case "by_member" -> byMember = in.getBooleanValue();
                 case "expect_diff" -> {
                     while (in.nextToken() == JsonToken.VALUE_STRING) {
                         expectDiff.add(in.getText());
@@ -111,7 +113,7 @@ public final class EpochJson {
                 default -> throw unknown(in);
             }
         }
-        return new GuardTerms(number, candidate, base, tolerancePercent, List.copyOf(expectDiff), ofBase);
+        return new GuardTerms(number, candidate, base, tolerancePercent, List.copyOf(expectDiff), ofBase, byMember);
     }
 
     private static Map<String, BucketSet> readBuckets(JsonParser in) throws IOException {

@@ -9,11 +9,18 @@ import java.util.List;
  * @param tolerancePercent by how much a row's count or sum may differ
  * @param expectDiff the meters that may differ by any amount
  * @param ofBase whether the tolerance is a share of the base's number. Up to release 0.3 it was of the larger side.
+ * @param byMember whether a distinct row differs by the members that either side lacks. Up to release 0.4 only their numbers counted.
  */
 public record GuardTerms(
-        long number, String candidate, String base, double tolerancePercent, List<String> expectDiff, boolean ofBase) {
+        long number,
+        String candidate,
+        String base,
+        double tolerancePercent,
+        List<String> expectDiff,
+        boolean ofBase,
+        boolean byMember) {
     public GuardTerms(long number, String candidate, String base, double tolerancePercent, List<String> expectDiff) {
-        this(number, candidate, base, tolerancePercent, expectDiff, true);
+        this(number, candidate, base, tolerancePercent, expectDiff, true, true);
     }
 
     public Lane baseLane() {
@@ -22,6 +29,10 @@ public record GuardTerms(
 
     public Lane clearance() {
         return new Lane(candidate, Lane.Role.CLEARANCE, number);
+    }
+
+    public boolean allowsNoDifference() {
+        return expectDiff.isEmpty() && tolerancePercent == 0;
     }
 
     /** For a row that differs, by this share. */

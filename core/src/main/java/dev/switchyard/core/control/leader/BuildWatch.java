@@ -72,7 +72,7 @@ final class BuildWatch {
                 .flatMap(report -> report.stuck().stream()
                         .filter(stuck -> stuck.spoilsCommits() && isUnrecorded(report))
                         .limit(1)
-                        .map(stuck -> new Change.LateUse(report.lane().version(), report.build(), stuck.error())))
+                        .map(stuck -> new Change.LateUse(report.lane().version(), report.build(), stuck.error(), true)))
                 .toList();
     }
 

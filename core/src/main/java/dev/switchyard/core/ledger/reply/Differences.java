@@ -164,9 +164,16 @@ public final class Differences {
         BigDecimal otherCount = BigDecimal.valueOf(whole == null ? otherState.count() : whole.other().count);
         BigDecimal ownerValue = whole == null ? ownerSum : BigDecimal.valueOf(whole.owners().members);
         BigDecimal otherValue = whole == null ? otherSum : BigDecimal.valueOf(whole.other().members);
+        GuardTerms guard = epoch.guard();
+        if (whole != null && guard != null && guard.byMember()) {
+            // The base's number stays, since it is the measure.
+            BigDecimal base = measure(ownerValue, otherValue);
+            BigDecimal apart = base.add(BigDecimal.valueOf(whole.membersApart()));
+            ownerValue = isOwnerTheBase() ? base : apart;
+            otherValue = isOwnerTheBase() ? apart : base;
+        }
         noteShare(ownerCount, otherCount);
         noteShare(ownerValue, otherValue);
-        GuardTerms guard = epoch.guard();
         boolean allowed = guard != null
                 && guard.allows(
                         table.key(row).meter(),
@@ -236,12 +243,17 @@ public final class Differences {
                 : gap.divide(measure, MathContext.DECIMAL64).doubleValue();
     }
 
-    /** What a difference is a share of. In shadow the base is the owner, and under the guard it is the other side. */
+    /** What a difference is a share of. */
     private BigDecimal measure(BigDecimal owners, BigDecimal other) {
         if (!hasTolerance()) {
             return owners.abs().max(other.abs());
         }
-        return (version.equals(Objects.requireNonNull(epoch.guard()).base()) ? other : owners).abs();
+        return (isOwnerTheBase() ? owners : other).abs();
+    }
+
+    /** It is in shadow. Under the guard, the base is the other side. */
+    private boolean isOwnerTheBase() {
+        return !version.equals(Objects.requireNonNull(epoch.guard()).base());
     }
 
     /** False under a guard of release 0.3, whose comparisons must come out as they did. */

@@ -21,16 +21,24 @@ final class DistinctRows {
     static final class Side {
         long count;
         long members;
+        /** Those that the other side lacks. */
+        long alone;
     }
 
-    record Pair(Side owners, Side other) {}
+    record Pair(Side owners, Side other) {
+        /** A period counts a member once for each spelling, so equal numbers of members do not make equal rows. */
+        long membersApart() {
+            return Math.max(owners.alone, other.alone);
+        }
+    }
 
     private final Map<ByteBuffer, Pair> pairs = new HashMap<>();
     private long bytes;
 
+    /** A member that both sides have must be in the same call for both. */
     void add(RowTable owners, RowTable other) {
-        owners.forEach(row -> add(owners, row, true));
-        other.forEach(row -> add(other, row, false));
+        owners.forEach(row -> add(owners, row, other, true));
+        other.forEach(row -> add(other, row, owners, false));
     }
 
     /** Null unless it knows the row that this stored one is a part of. */
@@ -39,7 +47,7 @@ final class DistinctRows {
         return pairs.isEmpty() || table.aggregate(row) != Aggregate.DISTINCT ? null : pairs.get(nameOf(table, row));
     }
 
-    private void add(RowTable table, int row, boolean ofOwners) {
+    private void add(RowTable table, int row, RowTable opposite, boolean ofOwners) {
         if (bytes > MAX_BYTES || table.aggregate(row) != Aggregate.DISTINCT) {
             return;
         }
@@ -50,7 +58,9 @@ final class DistinctRows {
         RowState state = table.state(row);
         Side side = ofOwners ? pair.owners : pair.other;
         side.count += state.count();
-        side.members += Long.signum(state.count() - state.withoutValue());
+        long member = Long.signum(state.count() - state.withoutValue());
+        side.members += member;
+        side.alone += opposite.find(table, row) == RowTable.ABSENT ? member : 0;
         if (bytes > MAX_BYTES) {
             pairs.clear();
         }
