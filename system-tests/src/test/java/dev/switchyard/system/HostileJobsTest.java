@@ -145,7 +145,7 @@ class HostileJobsTest {
         Files.createFile(signal);
         BooleanSupplier reported = () -> CLUSTER.run("status").stdout().contains("after process had returned");
         await("status names the cause", reported);
-        await("and the windows", () -> CLUSTER.run("status").stdout().contains("v1's windows from"));
+        await("and the windows", () -> CLUSTER.run("status").stdout().contains("v1's windows until"));
         CLUSTER.local().killAll();
         for (String node : CLUSTER.local().names()) {
             Files.deleteIfExists(CLUSTER.local().data(node).resolve("late-uses"));
@@ -157,8 +157,16 @@ class HostileJobsTest {
                 .contains("switchyard restate");
         await("nothing is stuck", () -> !CLUSTER.run("status").stdout().contains("STUCK"));
         Window large = Window.containing(TestCluster.SMALL.largestS(), start.getEpochSecond());
-        new HttpUser(CLUSTER.api()).awaitSealed(large);
+        HttpUser user = new HttpUser(CLUSTER.api());
+        user.awaitSealed(large);
+        Object[] export = {"export", "--from", start, "--to", start.plusSeconds(TestCluster.SMALL.smallestS())};
+        assertThat(CLUSTER.run(export).exits(1).stderr()).contains("may lack additions");
+        assertThat(user.statusOf(
+                        HttpUser.usagePath("kept", TestCluster.SMALL.smallestS(), large.startS(), large.endS())))
+                .isEqualTo(410);
+
         CLUSTER.done("restate", "--from", Biller.start(large), "--to", Biller.end(large), "--with", "v1");
+        assertThat(CLUSTER.run(export).exits(0).stdout()).contains("kept");
         assertThat(usage("kept", start).adjustedTotals())
                 .containsExactly(new Usage.MeterTotal("calls", 1, BigDecimal.valueOf(7)));
     }

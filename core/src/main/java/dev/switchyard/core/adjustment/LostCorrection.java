@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import java.time.Instant;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,16 +13,53 @@ import org.jspecify.annotations.Nullable;
  *
  * @param afterPosition of a restatement: the adjustments up to this one hold none of it
  * @param inherited whether it came with a backup. The events are not here, so no restatement puts it right.
+ * @param sizeS of a late addition: the size of the windows that it is about; otherwise 0
+ * @param owner of a late addition: the version whose recompute replaces those windows' rows
  */
 public record LostCorrection(
-        Cause cause, long fromS, long untilS, BucketSet buckets, long afterPosition, boolean inherited) {
+        Cause cause,
+        long fromS,
+        long untilS,
+        BucketSet buckets,
+        long afterPosition,
+        boolean inherited,
+        long sizeS,
+        @Nullable String owner) {
+    public LostCorrection(
+            Cause cause, long fromS, long untilS, BucketSet buckets, long afterPosition, boolean inherited) {
+        this(cause, fromS, untilS, buckets, afterPosition, inherited, 0, null);
+    }
+
     public enum Cause {
         /** Recorded in part, and abandoned. */
         RESTATEMENT,
         /** The backfills of the one window that is the span stay as a replaced build made them. */
         RECOMPUTE,
         /** Accepted, but not yet adjustments when the backup was taken. */
-        BACKFILLS
+        BACKFILLS,
+        /** Computed by a build that has {@linkplain LateAdditions added too late}. */
+        LATE_ADDITION
+    }
+
+    static LostCorrection lateAddition(String owner, long sizeS, long fromS, long untilS, BucketSet buckets) {
+        return new LostCorrection(Cause.LATE_ADDITION, fromS, untilS, buckets, 0, false, sizeS, owner);
+    }
+
+    LostCorrection between(long otherFromS, long otherUntilS) {
+        return new LostCorrection(cause, otherFromS, otherUntilS, buckets, afterPosition, inherited, sizeS, owner);
+    }
+
+    /** What is left once the windows within that span are right. A late addition's can be put right one by one. */
+    Stream<LostCorrection> without(long rightFromS, long rightUntilS) {
+        if (inherited || cause != Cause.LATE_ADDITION) {
+            return !inherited && rightFromS <= fromS && untilS <= rightUntilS ? Stream.empty() : Stream.of(this);
+        }
+        long firstS =
+                Math.max(fromS, Window.containing(sizeS, rightFromS + sizeS - 1).startS());
+        long endS = Math.min(untilS, Window.containing(sizeS, rightUntilS).startS());
+        return firstS >= endS
+                ? Stream.of(this)
+                : Stream.of(between(fromS, firstS), between(endS, untilS)).filter(rest -> rest.fromS < rest.untilS);
     }
 
     static LostCorrection of(Unfinished.Span span) {
@@ -36,7 +74,7 @@ public record LostCorrection(
     }
 
     LostCorrection asInherited() {
-        return new LostCorrection(cause, fromS, untilS, buckets, afterPosition, true);
+        return new LostCorrection(cause, fromS, untilS, buckets, afterPosition, true, sizeS, owner);
     }
 
     /** A null tenant means any. */
@@ -44,8 +82,8 @@ public record LostCorrection(
         return tenant == null || buckets.contains(Partitioner.bucket(tenant));
     }
 
-    public boolean concernsSize(long sizeS) {
-        return cause != Cause.RECOMPUTE || sizeS == untilS - fromS;
+    public boolean concernsSize(long askedS) {
+        return cause == Cause.RECOMPUTE ? askedS == untilS - fromS : sizeS == 0 || askedS == sizeS;
     }
 
     boolean overlaps(WindowRun run) {
@@ -65,6 +103,7 @@ public record LostCorrection(
                 "the backfills of " + span + " are as a replaced build made them, since restating them was abandoned";
             case BACKFILLS ->
                 span + " may lack accepted backfills, which were not adjustments yet when the backup was taken";
+            case LATE_ADDITION -> span + " may lack additions, since a job made some after `process` had returned";
         };
         return inherited ? what : what + ". A `restate` of that span that finishes puts it right";
     }

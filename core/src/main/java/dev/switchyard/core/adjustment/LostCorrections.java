@@ -1,6 +1,8 @@
 package dev.switchyard.core.adjustment;
 
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The ledger's list of {@link LostCorrection}s. Each stays until its span has been restated. */
 public record LostCorrections(SortedStore store) {
@@ -44,7 +46,18 @@ public record LostCorrections(SortedStore store) {
 
     /** A restatement of that span has finished. */
     void forgetWithin(long fromS, long untilS) {
-        list().removeIf(lost -> !lost.inherited() && fromS <= lost.fromS() && lost.untilS() <= untilS);
+        replaceEach(lost -> lost.without(fromS, untilS));
+    }
+
+    void addAll(List<LostCorrection> more) {
+        list().put(Stream.concat(all().stream(), more.stream()).toList());
+    }
+
+    void replaceEach(Function<LostCorrection, Stream<LostCorrection>> rest) {
+        List<LostCorrection> before = all();
+        if (!before.isEmpty()) {
+            list().put(before.stream().flatMap(rest).toList());
+        }
     }
 
     private StoredList<LostCorrection> list() {

@@ -86,6 +86,10 @@ public record RestateRuns(SortedStore store) {
                 && !(run.yields && mending.contains(new Window(run.untilS - run.fromS, run.fromS))));
     }
 
+    void endThoseOf(String build) {
+        list().removeIf(run -> run.build.equals(build));
+    }
+
     private StoredList<Run> list() {
         return new StoredList<>(store, AdjustmentKeys.RUNS, Run.class);
     }

@@ -102,6 +102,7 @@ public record StaleBackfills(SortedStore store) {
                         && each.number() <= epoch) {
                     patched = false;
                 } else if (order != null
+                        && order.kind() != LedgerOrder.Kind.DOUBT
                         && order.version().equals(model)
                         && !order.build().isEmpty()) {
                     patched = true;

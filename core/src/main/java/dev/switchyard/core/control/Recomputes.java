@@ -27,7 +27,7 @@ public record Recomputes(Timeline timeline, Settings settings) {
         Map<String, Epoch> last = new TreeMap<>();
         for (Epoch epoch : timeline.routing().epochs()) {
             LedgerOrder order = epoch.order();
-            if (order != null && order.kind() != LedgerOrder.Kind.WAIVE && order.kind() != LedgerOrder.Kind.FENCE) {
+            if (order != null && order.concernsRecompute()) {
                 last.put(order.version(), epoch);
             }
         }

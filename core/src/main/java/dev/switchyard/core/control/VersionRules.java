@@ -1,6 +1,7 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.JobVersion.Stage;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import java.util.Map;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class VersionRules {
     /** Each one costs a JVM on every node. */
     private static final int MAX_LIVE_VERSIONS = 16;
+
+    /** A fence comes one {@link Build#HANDOVER_MS} after its build, and each new leader of control waits that long again. */
+    private static final long MOST_UNFENCED_S = 300;
 
     private final ControlState state;
     private final String actor;
@@ -124,27 +128,25 @@ final class VersionRules {
                 || state.config.lateUses().containsKey(build.id())) {
             return;
         }
-        String windows =
-                "%s's windows from %s to %s may lack additions, as may older ones that it backfilled or restated in that time"
-                        .formatted(use.version(), Words.time(deployedAtS(use.version())), Words.time(state.timeS()));
+        String windows = "%s's windows until %s may lack additions, as may older ones that it backfilled or restated"
+                .formatted(use.version(), Words.time(state.timeS()));
         state.config = state.config.withLateUse(
                 build.id(),
                 WorkerReport.Stuck.withoutEvent(0, Words.time(state.timeS()), windows + ": " + use.error()));
         state.note(
                 actor, "late_use", windows + ", since build " + build.id() + " added after process had returned", null);
+        if (use.tellsLedger()) {
+            new RecomputeRules(state, actor)
+                    .give(LedgerOrder.doubt(use.version(), state.timeS(), build.id(), runsSinceS(use.version())));
+        }
     }
 
-    /** A patched build also takes over whatever had not sealed, however old, so only the version's own start bounds its windows. */
-    private long deployedAtS(String version) {
-        long foundedS = state.timeline.runs().isEmpty()
-                ? 0
-                : state.timeline.runs().get(0).firstS();
-        return state.trail(Long.MAX_VALUE, Integer.MAX_VALUE).stream()
-                .filter(entry ->
-                        entry.action().equals("deploy") && entry.detail().startsWith(version + " as "))
-                .map(entry -> entry.time().getEpochSecond())
-                .findFirst()
-                .orElse(foundedS - state.settings.latenessS());
+    /** No later than when the version's build could first commit. Its first build has no fence, and gets 0. */
+    private long runsSinceS(String version) {
+        long fencedS = state.unfenced().contains(version)
+                ? state.timeS()
+                : new Recomputes(state.timeline, state.settings).fencedAtS(version);
+        return Math.max(0, fencedS - MOST_UNFENCED_S);
     }
 
     /** The version may be retired, since releases up to 0.4 left this to the upgrade. */

@@ -3,6 +3,7 @@ package dev.switchyard.core.ledger;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.LateAdditions;
 import dev.switchyard.core.adjustment.OlderRestaters;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.StaleBackfills;
@@ -14,6 +15,7 @@ import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
@@ -25,6 +27,7 @@ import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +165,7 @@ public final class LedgerState {
                 guarding.addEpoch(epoch);
                 AdjustmentView adjustments = archive.adjustments.view();
                 new StaleBackfills(adjustments.store()).note(epoch, adjustments, progress.routing(), settings);
+                noteLateAdditions(epoch.order(), new LateAdditions(adjustments, progress.routing(), settings));
                 if (epoch.closed()) {
                     // The last backup would lack whatever they record, so none begins either.
                     new RestateRuns(adjustments.store()).endOperators();
@@ -173,6 +177,18 @@ public final class LedgerState {
                 progress.tick(tickS, shadows);
                 guarding.tick(tickS);
             }
+        }
+    }
+
+    private void noteLateAdditions(@Nullable LedgerOrder order, LateAdditions late) {
+        if (order == null || isShard()) {
+            return;
+        }
+        if (order.kind() == LedgerOrder.Kind.DOUBT) {
+            long sinceS = Objects.requireNonNull(order.replayAfterS());
+            late.doubt(order, Math.max(progress.firstTickS(), archive.sealingTimes.sealedByS(sinceS)));
+        } else if (order.kind() == LedgerOrder.Kind.REPLACE) {
+            late.recomputed(order);
         }
     }
 

@@ -55,8 +55,14 @@ final class Replacements {
             case REPLACE -> beginReplacing(order);
             case RELEASE -> release(version);
             case WAIVE -> guarded.waive(version);
-            case FENCE -> patches.put(version, order);
+            case FENCE -> fence(order);
+            case DOUBT -> fence(LedgerOrder.fence(version, order.atS(), Build.idAfter(version, order.build())));
         }
+    }
+
+    /** A build can be in doubt before its own fence comes. */
+    private void fence(LedgerOrder fence) {
+        patches.merge(fence.version(), fence, (old, next) -> Build.isOlder(next.build(), old.build()) ? old : next);
     }
 
     private void hold(Replacement replacement) {

@@ -77,7 +77,18 @@ public record LedgerOrder(
         /** Stop guarding its windows. */
         WAIVE,
         /** Take no more commits from its builds before {@code build}. */
-        FENCE
+        FENCE,
+        /** Take no more from {@code build}, and call all incomplete that it may have computed after {@code replayAfterS}. */
+        DOUBT
+    }
+
+    public static LedgerOrder doubt(String version, long atS, String build, long sinceS) {
+        return new LedgerOrder(Kind.DOUBT, version, atS, build, null, sinceS, Map.of(), null);
+    }
+
+    /** Whether it begins or ends a recompute. */
+    public boolean concernsRecompute() {
+        return kind == Kind.HOLD || kind == Kind.REPLACE || kind == Kind.RELEASE;
     }
 
     public static LedgerOrder of(Kind kind, String version, long atS) {

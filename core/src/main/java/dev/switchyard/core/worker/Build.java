@@ -21,6 +21,11 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
         return version + BEFORE_REVISION + revision;
     }
 
+    /** No later build of the version is older than this. */
+    public static String idAfter(String version, String id) {
+        return id(version, revision(id) + 1);
+    }
+
     /** Stands for the build that a version restated with under release 0.3, which recorded only the version. */
     public static String unrecordedId(String version) {
         return version + "+unrecorded";

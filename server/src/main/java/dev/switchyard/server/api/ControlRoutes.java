@@ -28,7 +28,7 @@ final class ControlRoutes {
     private static final String NOT_RECOMPUTED =
             "Its totals may lack additions of the old build, and could not be computed again: ";
     private static final String SEALED_LACK =
-            "The old build added too late, so windows that it has sealed may lack additions: `switchyard trail` names them, and `switchyard restate` corrects them";
+            "The old build added too late, so windows that it has sealed may lack additions: `switchyard export` refuses and names them, and `switchyard restate` corrects them";
 
     private final ControlClient control;
     private final Executor renderers;

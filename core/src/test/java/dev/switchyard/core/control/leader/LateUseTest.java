@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.TrailEntry;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.job.internal.JobCall;
@@ -18,7 +19,6 @@ class LateUseTest {
     @Test
     void whatOneNodeSawOutlastsItAndNamesTheWindowsAlsoAfterAPatch() {
         rig.run(100);
-        Instant deployed = Instant.ofEpochSecond(rig.state.timeS());
         rig.deployed("v2").run(100);
         Build bad = rig.state.config().builds().get("v2");
         var late = List.of(WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, JobCall.LATE_USE));
@@ -30,7 +30,10 @@ class LateUseTest {
         rig.failOver();
         rig.run(5);
 
-        String windows = "v2's windows from " + deployed + " to ";
+        String windows = "v2's windows until ";
+        assertThat(rig.state.timeline().routing().newest().order())
+                .extracting(LedgerOrder::kind, LedgerOrder::build, LedgerOrder::replayAfterS)
+                .containsExactly(LedgerOrder.Kind.DOUBT, bad.id(), 0L);
         assertThat(rig.state.config().lateUses()).containsOnlyKeys(bad.id()).allSatisfy((build, stuck) -> {
             assertThat(stuck.spoilsCommits()).isTrue();
             assertThat(stuck.error()).startsWith(windows).contains("older ones that it backfilled");

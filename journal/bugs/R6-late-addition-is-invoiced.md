@@ -1,0 +1,26 @@
+# A job's late addition left a short total that `export` took
+
+**Found by** earlier testers, models. Release 0.4 listed it as a known issue.
+
+**How it showed.** A job added from another thread after its window had sealed. `status` reported that, but `usage` and `export` gave the short total as sealed.
+
+**Cause.** Only control knew of it, and invoices ask the ledger.
+
+**Fix.** Control sends the ledger an order, `DOUBT`. The ledger takes nothing more from that build, and lists what it has computed as lost corrections, which `usage`, `export`,
+the PostgreSQL sink and backups already ask for. A recompute or a restatement takes its windows off the list, one by one.
+
+Any earlier addition may have been lost too, so the list has all of the build's windows. It spares what it safely can, since a span whose log is gone stays incomplete for good:
+
+| Spared | Why |
+| --- | --- |
+| Other versions' buckets, and all windows of a version that only ran in shadow | It computed none of their rows. |
+| Windows under a guard that allows no difference | They matched the base's. |
+| Windows that had sealed 300 s before a patched build's fence | An older build made them. |
+| Windows that another build has restated | That replaced every row. |
+
+**Wrong guess.** At first the span was to be one for all sizes, as for an unfinished restatement. But the patch recomputes the unsealed hour, and that is then right while its sealed minutes are not.
+
+**What is left.** The ledger hears of it at the next tick, about a second after `status`. An addition that never comes, because its process has ended, is never reported.
+Nor is one of a replaced build that computes a restated window's backfill: that node stops the build, and names the waiting backfill in `status`.
+
+**Test.** `HostileJobsTest.anAdditionAfterItsWindowSealedIsReportedThroughARestartAndRestated` and `LateAdditionsTest`.

@@ -1,0 +1,130 @@
+package dev.switchyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentBook;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.InvoiceCheck;
+import dev.switchyard.core.adjustment.InvoiceStanding;
+import dev.switchyard.core.adjustment.LateAdditions;
+import dev.switchyard.core.adjustment.RestateRuns;
+import dev.switchyard.core.adjustment.RestatedSpans;
+import dev.switchyard.core.adjustment.Restaters;
+import dev.switchyard.core.adjustment.Unfinished;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import dev.switchyard.simulator.node.MemorySealedStore;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Which invoices are refused once v2 has added too late. Each string has a mark for each window of the first 100 s. */
+class LateAdditionsTest {
+    private static final long START_S = 1_800_000_000;
+    private static final Settings SETTINGS = Settings.of(List.of(10L, 50L), 10, 1, 1, 1);
+    private static final BucketSet ACME = BucketSet.of(IntStream.of(Partitioner.bucket("acme")));
+    private static final Map<String, BucketSet> V1 = Map.of("v1", BucketSet.ALL);
+    private static final Map<String, BucketSet> CANARY = Map.of("v1", ACME.complement(), "v2", ACME);
+
+    private final AdjustmentBook book = new AdjustmentBook(new MemorySealedStore().adjustments());
+    private Timeline timeline = Timeline.EMPTY.withEpoch(V1, Map.of(), SETTINGS).withTick(START_S);
+
+    @Test
+    void theyAreThoseOfTheTenantsAndWindowsThatItOwned() {
+        ownFrom(30, CANARY, null);
+        ownFrom(70, V1, null);
+        doubt(0);
+
+        assertThat(refused("acme")).isEqualTo("...xxxx... .x");
+        assertThat(refused("other")).isEqualTo(".......... ..");
+    }
+
+    @Test
+    void aGuardThatAllowsNoDifferenceVouchesForItsWindows() {
+        ownFrom(10, CANARY, new GuardTerms(2, "v2", "v1", 0, List.of()));
+        ownFrom(60, CANARY, new GuardTerms(3, "v2", "v1", 1, List.of()));
+        doubt(0);
+
+        assertThat(refused("acme")).isEqualTo("......xxxx ..");
+    }
+
+    @Test
+    void whatHadSealedBeforeTheBuildBeganIsSpared() {
+        ownFrom(10, CANARY, null);
+        doubt(START_S + 60);
+
+        assertThat(refused("acme")).isEqualTo(".....xxxxx .x");
+    }
+
+    @Test
+    void aRecomputeAndARestatementEachPutTheirOwnWindowsRight() {
+        ownFrom(10, CANARY, null);
+        doubt(0);
+        LedgerOrder.Reach whole = new LedgerOrder.Reach(0, 0, true, 0, null);
+        Map<String, Long> sealedS = Map.of("v1", START_S + 95, "v2", START_S + 95);
+
+        late().recomputed(LedgerOrder.hold("v2", START_S + 99, "v2-b2", null, START_S, whole)
+                .replacement(START_S + 99, sealedS));
+        assertThat(refused("acme")).isEqualTo(".xxxxxxx.. ..");
+
+        take(RestatedSpans.finishing(START_S + 30, START_S + 50));
+        assertThat(refused("acme")).isEqualTo(".xx..xxx.. ..");
+    }
+
+    @Test
+    void whatItBackfilledOrRestatedCountsTooAndItsOwnRunCannotPutThatRight() {
+        AdjustmentBlock noRow = AdjustmentBlock.empty(new Window(10, START_S), Partitioner.bucket("acme"), "v2");
+        AdjustmentSlice.cut(new AdjustmentSlice.Basis(0, 1, 1), 1, List.of(noRow), Bytes.EMPTY, 1000)
+                .forEach(this::take);
+        take(Restaters.mark(START_S + 50, START_S + 100, "v2", "v2-b1"));
+        take(Restaters.mark(START_S + 90, START_S + 100, "v3", "v3-b2"));
+        take(RestateRuns.beginning(7, new Window(100, START_S), "v2", "v2-b1", false));
+        doubt(0);
+
+        take(RestatedSpans.finishing(START_S, START_S + 100).ofRun(7));
+
+        assertThat(refused("acme")).isEqualTo("x....xxxx. .x");
+    }
+
+    private void ownFrom(long afterS, Map<String, BucketSet> owners, @Nullable GuardTerms guard) {
+        timeline = timeline.withTick(START_S + afterS - 1).withEpoch(owners, Map.of(), guard, null, SETTINGS);
+    }
+
+    private void doubt(long sealedS) {
+        late().doubt(LedgerOrder.doubt("v2", START_S + 99, "v2-b1", 0), Math.max(START_S, sealedS));
+    }
+
+    private LateAdditions late() {
+        return new LateAdditions(book.view(), timeline.routing(), SETTINGS);
+    }
+
+    private void take(AdjustmentSlice slice) {
+        book.take(slice, START_S, 0);
+    }
+
+    private String refused(String tenant) {
+        return SETTINGS.windowsS().stream()
+                .map(sizeS -> LongStream.range(0, 100 / sizeS)
+                        .mapToObj(i -> isRefused(tenant, new Window(sizeS, START_S + i * sizeS)) ? "x" : ".")
+                        .collect(Collectors.joining()))
+                .collect(Collectors.joining(" "));
+    }
+
+    private boolean isRefused(String tenant, Window window) {
+        InvoiceStanding standing = new InvoiceStanding.Query(tenant, List.of(WindowRun.of(window)))
+                .answer(0, true, Unfinished.in(book.view().store()));
+        return new InvoiceCheck(standing).lost() != null;
+    }
+}
