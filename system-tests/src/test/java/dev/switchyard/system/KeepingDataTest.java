@@ -85,9 +85,7 @@ class KeepingDataTest {
             HttpUser user = new HttpUser(old.api());
             counted = Window.containing(2, user.sendNow("first", TENANTS));
             user.awaitSealed(Window.containing(4, counted.endS()));
-            TestCluster.await(
-                    "nothing is unsealed",
-                    () -> old.done("backup", file).get("unsealed").asInt() == 0);
+            old.done("backup", file, "--close");
         }
         Path held = folder.resolve("held.json");
         Json.MAPPER.writeValue(

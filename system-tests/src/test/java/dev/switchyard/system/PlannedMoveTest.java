@@ -4,15 +4,28 @@ import static dev.switchyard.system.Biller.end;
 import static dev.switchyard.system.Biller.event;
 import static dev.switchyard.system.Biller.start;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 class PlannedMoveTest {
     private static final Settings SETTINGS = new Settings(List.of(2L, 40L), 3, 1, 1, 4, 2, 1, 2);
+
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @Test
     void theWindowOfAMoveIsRestatedWithoutLosingTheOldBackfillAndCanMoveAgain(@TempDir Path folder) throws IOException {
@@ -30,12 +46,7 @@ class PlannedMoveTest {
             biller.user().awaitSealed(new Window(2, large.startS() + 2));
             biller.backfill(List.of(event("acme", start(large), 7)));
             biller.awaitAdjustments("acme", 2);
-            TestCluster.await(
-                    "the backup holds every event",
-                    () -> first.done("backup", folder.resolve("first"))
-                                    .get("unsealed")
-                                    .asInt()
-                            == 0);
+            first.done("backup", folder.resolve("first"), "--close");
         }
         Object[] restate = {"restate", "--from", start(large), "--to", end(large), "--with", "v1"};
 
@@ -63,6 +74,120 @@ class PlannedMoveTest {
             assertThat(third.run(restate).exits(1).stderr()).contains("from before this cluster was restored");
             assertThat(billedBySize(third, large)).containsExactly("1007", "1007");
             assertThat(eras(third).get(1).corrections()).isEqualTo(made);
+        }
+    }
+
+    @Test
+    void theLastBackupClosesTheClusterThroughRestartsUntilItIsReopenedAndNoOtherVouches(@TempDir Path folder)
+            throws IOException {
+        Settings settings = new Settings(List.of(2L, 4L), 10, 1, 1, 4, 2, 1, 1);
+        Instant from = Instant.ofEpochSecond(
+                Window.containing(4, Instant.now().getEpochSecond()).startS());
+        Path last = folder.resolve("last");
+        AtomicInteger accepted = new AtomicInteger();
+        try (TestCluster old = TestCluster.of(3, settings).start()) {
+            old.done("backup", folder.resolve("ordinary"));
+            List<?> first = List.of(event("acme", Instant.now(), 1));
+            assertThat(new HttpUser(old.api()).send(first)).containsExactly("accepted");
+            accepted.incrementAndGet();
+
+            CompletableFuture<JsonNode> closing =
+                    CompletableFuture.supplyAsync(() -> old.done("backup", last, "--close"));
+            while (!closing.isDone()) {
+                accepted.addAndGet(sendOne(old).contains("\"accepted\"") ? 1 : 0);
+            }
+            assertThat(closing.join().get("closed").asBoolean()).isTrue();
+
+            old.local().killAll();
+            old.run("up").exits(0);
+            for (int i = 0; i < 20; i++) {
+                assertThat(sendOne(old)).doesNotContain("accepted");
+            }
+            assertThat(sendOne(old)).startsWith("503").contains("unknown", "closed for a planned move");
+            assertThat(new HttpUser(old.api()).send(first)).containsExactly("duplicate");
+            assertThat(old.status().warnings()).anyMatch(warning -> warning.contains("switchyard reopen"));
+            assertThat(old.run("restate", "--from", from, "--to", from.plusSeconds(4), "--with", "v1")
+                            .exits(1)
+                            .stderr())
+                    .contains("closed");
+
+            old.done("reopen");
+            TestCluster.await("it takes events", () -> sendOne(old).contains("\"accepted\""));
+        }
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(settings).start()) {
+            assertThat(fresh.run("restore", folder.resolve("ordinary"), "--nothing-lost")
+                            .exits(1)
+                            .stderr())
+                    .contains("backup --close");
+            fresh.done("restore", last, "--nothing-lost");
+
+            Instant to = Instant.ofEpochSecond(
+                    Window.containing(4, Instant.now().getEpochSecond() - 11).startS());
+            assertThat(fresh.run("export", "--from", from, "--to", to, "--wait", "30s")
+                            .exits(0)
+                            .stdout())
+                    .contains("\"acme\",\"calls\"," + accepted + ",");
+        }
+    }
+
+    /** The reply's status and body, after any number of tries that were in doubt. */
+    private static String sendOne(TestCluster cluster) {
+        Endpoints to = cluster.endpoints();
+        HttpRequest request = HttpRequest.newBuilder(to.urls().get(0).resolve("/v1/events"))
+                .header("Authorization", "Bearer " + to.token())
+                .header("Content-Type", "application/json")
+                .POST(BodyPublishers.ofByteArray(
+                        Json.encode(List.of(event("acme", Instant.now(), 1))).copy()))
+                .build();
+        AtomicReference<String> reply = new AtomicReference<>();
+        TestCluster.await("a verdict, or that the cluster is closed", () -> {
+            HttpResponse<String> response =
+                    HTTP.sendAsync(request, BodyHandlers.ofString()).join();
+            reply.set(response.statusCode() + " " + response.body().replace("duplicate", "accepted"));
+            return !response.body().contains("unknown") || response.body().contains("closed");
+        });
+        return reply.get();
+    }
+
+    @Test
+    void backfillsThatWaitedBehindAFailingOneMakeTheirTenantsRestoredInvoiceIncomplete(@TempDir Path folder)
+            throws IOException {
+        Window span = Window.containing(40, Instant.now().getEpochSecond() - 3600);
+        Window other = new Window(40, span.startS() - 40);
+        Path file = folder.resolve("backup");
+        try (TestCluster old = TestCluster.of(3, SETTINGS).start()) {
+            Biller biller = new Biller(old);
+            biller.backfill(List.of(event("poison", start(other), 1), event("sound", start(span), 1)));
+            biller.awaitAdjustments("poison", 2);
+            biller.awaitAdjustments("sound", 2);
+            old.done("patch", "v1", "--jar", old.jar(RestateTest.DoublesButFailsOnPoison.class));
+            TestCluster.await("the patch is in force", () -> {
+                String probe = UUID.randomUUID().toString();
+                biller.backfill(List.of(event(probe, start(other), 1)));
+                return biller.awaitAdjustments(probe, 2).contains("40s 2 2 backfill v1");
+            });
+            assertThat(biller.backfill(List.of(
+                            event("poison", start(span), 1),
+                            event("poison", start(span).plusSeconds(5), 1))))
+                    .containsOnly("adjusted");
+
+            assertThat(old.run("backup", file).exits(0).stderr()).contains("not adjustments yet");
+        }
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
+            assertThat(fresh.run("restore", file).exits(0).stderr()).contains("may lack accepted backfills");
+
+            assertThatThrownBy(() -> fresh.api().usage("poison", 40, start(span), end(span)))
+                    .hasMessageContaining("may lack accepted backfills");
+            assertThat(fresh.run("export", "--from", start(span), "--to", end(span))
+                            .exits(1)
+                            .stderr())
+                    .contains("--allow-incomplete");
+            fresh.run("export", "--from", start(span), "--to", end(span), "--tenant", "sound")
+                    .exits(0);
+            assertThat(fresh.api().usage("poison", 40, start(other), end(other)).sealed())
+                    .isTrue();
         }
     }
 

@@ -12,6 +12,7 @@ import dev.switchyard.core.backup.BackupRecord.End;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.core.control.Command.Close;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -32,21 +34,94 @@ import picocli.CommandLine.Parameters;
             "If the file is an earlier backup of this cluster, only what was sealed since is fetched."
         })
 public final class BackupCommand extends ClusterCommand {
+    private static final Duration RECHECK = Duration.ofSeconds(1);
+
     @Parameters(paramLabel = "FILE", description = "It appears, or is replaced, only once it is whole.")
     private Path file = Path.of("");
 
-    private final BackupParser written = new BackupParser();
+    @Option(
+            names = "--close",
+            description =
+                    "For a planned move: close the cluster to events, and wait until the file can hold them all. `reopen` undoes it.")
+    private boolean close;
+
+    @Option(names = "--drop-late", description = "With --close: go on although the late list has unbilled events.")
+    private boolean dropLate;
+
+    private BackupParser written = new BackupParser();
     private long fetched;
 
     private record Result(
-            String file, String clusterId, Instant takenAt, long windows, long fetched, int unsealed, long bytes) {}
+            String file,
+            String clusterId,
+            Instant takenAt,
+            long windows,
+            long fetched,
+            int unsealed,
+            boolean closed,
+            long bytes) {}
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
         // This comes first, so that whatever was billed off the list is in the file.
         boolean leavesLate = mayListLateEvents(api);
         Start start = api.get("/v1/backup", Start.class);
+        if (!close) {
+            save(api, start, leavesLate);
+            return report(start, leavesLate);
+        }
+        requireClosable(start, leavesLate);
+        // Whatever is wrong with the file shows before senders are stopped, and little is left to fetch afterwards.
+        save(api, start, leavesLate);
+        connect().execute(new Close());
+        out.note("The cluster is closed to events. Senders get 503, and keep theirs. `switchyard reopen` undoes that.");
+        try {
+            start = awaitAllEvents(api);
+            leavesLate = mayListLateEvents(api);
+            save(api, start, leavesLate);
+        } catch (ApiException | Failure | IOException | UncheckedIOException e) {
+            throw Failure.unknown(
+                    "the file is not the last backup yet; run this again, or `reopen` the cluster: " + e.getMessage());
+        }
+        return report(start, leavesLate);
+    }
+
+    /** A closed cluster can put neither right. */
+    private void requireClosable(Start start, boolean leavesLate) {
+        if (leavesLate && !dropLate) {
+            throw Failure.refused("the late list has unbilled events, or could not be read, and no backup holds it;"
+                    + " run `late bill` while the cluster is open, or add --drop-late to give them up");
+        }
+        if (!start.unfinished().spans().isEmpty()) {
+            throw Failure.refused(
+                    "restating has not finished for " + start.unfinished().describe()
+                            + "; finish it while the cluster is open, or run `restate --abandon`");
+        }
+    }
+
+    /** The largest open window must seal, which can take its length and the lateness. */
+    private Start awaitAllEvents(ClusterApi api) throws InterruptedException {
+        boolean wasClosed = false;
+        for (String said = ""; ; Thread.sleep(RECHECK.toMillis())) {
+            Start start = api.get("/v1/backup", Start.class);
+            if (Boolean.TRUE.equals(start.closed()) && start.unsealed() == 0) {
+                return start;
+            }
+            boolean closed = start.history().newest().routing().closed();
+            if (wasClosed && !closed) {
+                throw Failure.unknown("the cluster was opened again meanwhile");
+            }
+            wasClosed = closed;
+            if (start.unsealed() > 0 && !said.equals(lacking(start))) {
+                said = lacking(start);
+                out.note("Waiting. " + said);
+            }
+        }
+    }
+
+    private void save(ClusterApi api, Start start, boolean leavesLate) throws IOException {
+        written = new BackupParser();
         PrivateFiles.write(file, draft -> {
             append(BackupFormat.preamble(), draft);
             append(start, draft);
@@ -62,9 +137,16 @@ public final class BackupCommand extends ClusterCommand {
                             leavesLate),
                     draft);
         });
+    }
+
+    private int report(Start start, boolean leavesLate) {
         if (leavesLate) {
             out.note("The late list has unbilled events, or could not be read, and no backup holds it."
-                    + " Before a planned move, run `late bill` and back up again.");
+                    + " Before a planned move, run `late bill` while the cluster is open, and back up again.");
+        }
+        if (!start.waiting().isEmpty()) {
+            out.note(
+                    "Some accepted backfills are not adjustments yet. A cluster that is restored from this file calls their tenants' invoices incomplete.");
         }
         Instant takenAt = Instant.ofEpochSecond(start.history().newest().timeS());
         Result result = new Result(
@@ -74,6 +156,7 @@ public final class BackupCommand extends ClusterCommand {
                 written.windows(),
                 fetched,
                 start.unsealed(),
+                Boolean.TRUE.equals(start.closed()),
                 written.offset());
         return out.result(
                 result,
@@ -93,6 +176,9 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     private static String lacking(Start start) {
+        if (start.unsealed() == 0 && Boolean.TRUE.equals(start.closed())) {
+            return "It holds every event, and the cluster stays closed. Restore it with --nothing-lost.";
+        }
         if (start.unsealed() == 0) {
             return "0 windows with events are not sealed yet: it holds every event that was accepted before it began.";
         }

@@ -50,7 +50,7 @@ public final class RestoreCommand extends ClusterCommand {
     @Option(
             names = "--nothing-lost",
             description =
-                    "The old cluster accepted no event after the backup began, so no window is incomplete. It is refused unless the file shows that it holds all earlier ones.")
+                    "The file is from `backup --close`, and the old cluster has not been opened again, so no window is incomplete.")
     private boolean nothingLost;
 
     @Option(
@@ -99,6 +99,15 @@ public final class RestoreCommand extends ClusterCommand {
             out.note("WARNING: restating had not finished for " + unfinished.describe()
                     + ". Exports and some tenants' usage wait there until you accept that with `restate --abandon`.");
         }
+        if (!nothingLost) {
+            out.note(
+                    "Backfills and restatements that the old cluster made after " + backup.takenAt()
+                            + " are not in the file. Nothing here can tell whether there were any, so restored invoices lack them with no mark.");
+        }
+        backup.start().waiting().stream()
+                .limit(3)
+                .forEach(some -> out.note("WARNING: for some tenants, "
+                        + some.lost().describe() + ". Invoices count that as incomplete."));
         long completeFromS = done.completeFromS();
         if (completeFromS == Long.MIN_VALUE) {
             return out.result(result(backup, null, List.of()), "Restored " + content + ".");

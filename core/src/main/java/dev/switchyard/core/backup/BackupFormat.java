@@ -25,7 +25,7 @@ public final class BackupFormat {
     /** One call for the next frames gets about this much. */
     public static final int PAGE_BYTES = 2 << 20;
 
-    /** The second added adjustments, and the third an era's holds and corrections, the logs that are ahead, what is unfinished and whether late events are left. The fourth added lost corrections. */
+    /** The second added adjustments, and the third an era's holds and corrections, the logs that are ahead, what is unfinished and whether late events are left. The fourth added lost corrections, waiting backfills and whether the cluster was closed. */
     public static final int FORMAT = 4;
 
     private static final byte[] MAGIC = "switchyard backup\n".getBytes(UTF_8);

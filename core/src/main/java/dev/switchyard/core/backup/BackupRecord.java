@@ -1,7 +1,10 @@
 package dev.switchyard.core.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.Unfinished;
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.rows.RowReader;
@@ -28,6 +31,8 @@ public sealed interface BackupRecord {
      * @param logsAhead how many logs could not vouch that the ledger had all their events and backfills; null if the
      *     release that took the backup did not ask them
      * @param unfinished as of {@code adjustedThrough}
+     * @param waiting the accepted backfills that it lacks, as far as is known
+     * @param closed whether every log had been closed to events; null if the release that took it could not close any
      */
     record Start(
             String clusterId,
@@ -36,16 +41,39 @@ public sealed interface BackupRecord {
             History history,
             long adjustedThrough,
             @Nullable Integer logsAhead,
-            Unfinished unfinished)
+            Unfinished unfinished,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<WaitingBackfills> waiting,
+            @Nullable Boolean closed)
             implements BackupRecord {
         public Start {
             Stream.of(clusterId, settings, retention, history).forEach(Objects::requireNonNull);
             unfinished = Objects.requireNonNullElse(unfinished, Unfinished.NONE); // Releases up to 0.3 had none.
         }
 
+        /** As releases up to 0.4 made it. */
+        public Start(
+                String clusterId,
+                Settings settings,
+                Retention retention,
+                History history,
+                long adjustedThrough,
+                @Nullable Integer logsAhead,
+                Unfinished unfinished) {
+            this(clusterId, settings, retention, history, adjustedThrough, logsAhead, unfinished, List.of(), null);
+        }
+
         /** Of a history without adjustments, which no log is ahead of. */
         public Start(String clusterId, Settings settings, Retention retention, History history) {
             this(clusterId, settings, retention, history, 0, 0, Unfinished.NONE);
+        }
+
+        /** What a cluster that is restored from it starts with. */
+        public Unfinished inherited() {
+            return new Unfinished(
+                    unfinished.spans(),
+                    unfinished.stale(),
+                    Stream.concat(unfinished.lost().stream(), waiting.stream().map(WaitingBackfills::lost))
+                            .toList());
         }
 
         /** How many windows with events the backup lacks or holds half corrected, at least. None means that it holds every event. */

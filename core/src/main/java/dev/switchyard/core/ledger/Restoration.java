@@ -198,7 +198,7 @@ final class Restoration {
                             archive.dropBefore(new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS)))));
             Start start = parser.start();
             if (start != null && !progress.group().isLedgerShard()) {
-                start.unfinished().restoreTo(archive.adjustments.view().store());
+                start.inherited().restoreTo(archive.adjustments.view().store());
             }
             // However old the file is, its windows get a whole retention here.
             archive.sealingTimes.restart(progress.timeS());
@@ -281,6 +281,11 @@ final class Restoration {
             throw new MalformedException("--nothing-lost needs proof that the backup holds every accepted event,"
                     + " and the release that took this one recorded none; upgrade the old cluster and back it up again,"
                     + " or restore without --nothing-lost");
+        }
+        if (Boolean.FALSE.equals(start.closed())) {
+            throw new MalformedException(
+                    "--nothing-lost needs a backup that closed the old cluster, which could otherwise"
+                            + " have accepted events since; take one with `backup --close`, or restore without --nothing-lost");
         }
         if (logsAhead > 0) {
             throw new MalformedException("--nothing-lost cannot be true: when the backup was taken, " + logsAhead

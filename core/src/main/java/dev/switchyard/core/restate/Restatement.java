@@ -111,6 +111,7 @@ public final class Restatement {
     public static RestateReport run(
             RestateHost node, Window asked, String version, Build build, boolean dryRun, long sentS) {
         if (!dryRun) {
+            requireOpen(node);
             new KeptBuilds(node).keep(version, build);
         }
         Function<Window, Restatement> of = span -> new Restatement(node, span, version, build, dryRun, null);
@@ -228,10 +229,19 @@ public final class Restatement {
             throw Obstacle.unsure(outdated);
         }
         if (run != 0 && cut.runs().stream().noneMatch(each -> each.id() == run)) {
+            requireOpen(node);
             throw Obstacle.refused(
                     "another `restate` of these windows, with another build or --abandon, has taken over");
         }
         return cut;
+    }
+
+    /** The ledger enforces it. This only gives the cause. */
+    private static void requireOpen(RestateHost node) {
+        if (node.timeline().routing().closed()) {
+            throw Obstacle.refused(
+                    "the cluster is closed for a planned move, and its last backup would lack this; `reopen` it first");
+        }
     }
 
     private Obstacle explained(Obstacle failure) {

@@ -1,8 +1,11 @@
 package dev.switchyard.server.audit;
 
+import dev.switchyard.core.backfill.WaitingBackfills;
+import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.partition.Replay;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,7 +23,10 @@ public interface LedLogs {
     CompletableFuture<Boolean> hasPassed(int log, Duration patience);
 
     /** @param logs how many the asker knows of */
-    CompletableFuture<Long> dueS(int log, int logs);
+    CompletableFuture<LogDue> due(int log, int logs);
+
+    /** Those of its backfills that the ledger may lack. */
+    CompletableFuture<List<WaitingBackfills>> waitingBackfills(int log);
 
     CompletableFuture<Bytes> replay(Replay replay, Duration patience);
 }

@@ -3,6 +3,7 @@ package dev.switchyard.server.audit;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.server.ledger.BackfillBacklog;
 import dev.switchyard.server.ledger.LogDues;
 import dev.switchyard.server.partition.Replay;
@@ -64,10 +65,13 @@ public final class LogQuestions {
         int log = in.getInt();
         int count = in.getInt();
         requireLeading(logs, log);
-        return logs.hasRecorded(log, OptionalInt.empty(), BackfillBacklog.PATIENCE)
-                .thenCompose(recorded ->
-                        recorded ? logs.dueS(log, count) : CompletableFuture.completedFuture(LogDues.UNKNOWN))
-                .thenApply(dueS -> new Encoder().putVarint(dueS).bytes());
+        // In this order, so that a log which says that it is closed has taken no backfill since.
+        return logs.due(log, count)
+                .thenCompose(due -> logs.hasRecorded(log, OptionalInt.empty(), BackfillBacklog.PATIENCE)
+                        .thenCompose(recorded -> recorded
+                                ? CompletableFuture.completedFuture(due)
+                                : logs.waitingBackfills(log).thenApply(due::lacking)))
+                .thenApply(Json::encode);
     }
 
     private static void requireLeading(LedLogs logs, int log) {

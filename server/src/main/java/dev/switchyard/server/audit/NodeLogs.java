@@ -1,9 +1,12 @@
 package dev.switchyard.server.audit;
 
+import dev.switchyard.core.backfill.WaitingBackfills;
+import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.Replay;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,8 +38,13 @@ record NodeLogs(Partitions partitions) implements LedLogs {
     }
 
     @Override
-    public CompletableFuture<Long> dueS(int log, int logs) {
-        return partitions.dueS(log, logs);
+    public CompletableFuture<LogDue> due(int log, int logs) {
+        return partitions.due(log, logs);
+    }
+
+    @Override
+    public CompletableFuture<List<WaitingBackfills>> waitingBackfills(int log) {
+        return partitions.waitingBackfills(log);
     }
 
     @Override

@@ -1,9 +1,12 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.Cut;
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** The calls behind {@code switchyard backup} and {@code switchyard restore}. */
 public final class BackupRoutes {
@@ -39,12 +43,7 @@ public final class BackupRoutes {
     public List<Route> routes(RowReads reads) {
         return List.of(
                 Route.get("/v1/backup", Access.READ_ALL, request -> start()),
-                Route.get(
-                                "/v1/backup/windows",
-                                Access.READ_ALL,
-                                request -> requireFormat(request)
-                                        .thenCompose(fit -> page(request, ledger::frames))
-                                        .thenCompose(page -> inPartsIfLarge(page, request, reads)))
+                Route.get("/v1/backup/windows", Access.READ_ALL, request -> windows(request, reads))
                         .withQuery("after", "through", "format"),
                 Route.get("/v1/backup/adjustments", Access.READ_ALL, request -> page(request, adjustments::frames))
                         .withQuery("after", "through"),
@@ -56,15 +55,17 @@ public final class BackupRoutes {
     /** The logs speak first, so that whatever they vouch for is in the history that is read after them. */
     private CompletableFuture<Response> start() {
         return logs.ask()
-                .thenCompose(duesS -> ledger.history()
-                        .thenCompose(history -> adjustments.cut().thenApply(cut -> start(history, cut, duesS))));
+                .thenCompose(dues -> ledger.history()
+                        .thenCompose(history -> adjustments.cut().thenApply(cut -> start(history, cut, dues))));
     }
 
-    private Response start(Optional<History> found, Cut cut, List<Long> duesS) {
+    private Response start(Optional<History> found, Cut cut, List<Optional<LogDue>> dues) {
         History history = found.orElseThrow(
                 () -> new Problem(409, "this cluster has no history yet: it awaits a restore, or is still starting"));
         long sealedS = history.newest().sealedThroughS();
-        int logsAhead = (int) duesS.stream().filter(dueS -> dueS > sealedS).count();
+        int logsAhead = (int) dues.stream()
+                .filter(due -> due.map(LogDue::dueS).orElse(LogDue.UNKNOWN) > sealedS)
+                .count();
         return Response.json(new BackupRecord.Start(
                 charter.clusterId(),
                 charter.settings(),
@@ -72,27 +73,35 @@ public final class BackupRoutes {
                 history.with(cut.corrections()),
                 cut.newest(),
                 logsAhead,
-                cut.unfinished()));
+                cut.unfinished(),
+                waiting(dues, cut.cursors(), history.newest().timeS()),
+                history.newest().routing().closed()
+                        && dues.stream()
+                                .allMatch(due -> due.filter(LogDue::closed).isPresent())));
+    }
+
+    private static List<WaitingBackfills> waiting(
+            List<Optional<LogDue>> dues, List<BackfillCursor> cursors, long nowS) {
+        return WaitingBackfills.merged(IntStream.range(0, dues.size())
+                .boxed()
+                .flatMap(log ->
+                        dues
+                                .get(log)
+                                .map(LogDue::waiting)
+                                .orElse(List.of(WaitingBackfills.heldAt(cursors.get(log), nowS)))
+                                .stream()
+                                .map(each -> each.after(cursors.get(log))))
+                .toList());
     }
 
     /** An older command leaves out what it does not know, and calls its file whole. All of them ask for windows. */
-    private CompletableFuture<Void> requireFormat(Request request) {
-        long format = request.number("format", 0, Integer.MAX_VALUE, 0);
-        if (format >= BackupFormat.FORMAT) {
-            return CompletableFuture.completedFuture(null);
+    private CompletableFuture<Response> windows(Request request, RowReads reads) {
+        if (request.number("format", 0, Integer.MAX_VALUE, 0) < BackupFormat.FORMAT) {
+            throw new Problem(
+                    409,
+                    "this backup command is older than the cluster, and could leave part of its history out; upgrade it");
         }
-        return ledger.history().thenAcceptBoth(adjustments.cut(), (history, cut) -> {
-            boolean hasNewFields = history.stream()
-                    .anyMatch(each ->
-                            each.eras().size() > 1 || !each.newest().holds().isEmpty());
-            boolean needsThird =
-                    hasNewFields || cut.newest() > 0 || cut.unfinished().any();
-            if ((format < 3 && needsThird) || !cut.unfinished().lost().isEmpty()) {
-                throw new Problem(
-                        409,
-                        "this backup command is older than the cluster, and could leave part of its history out; upgrade it");
-            }
-        });
+        return page(request, ledger::frames).thenCompose(page -> inPartsIfLarge(page, request, reads));
     }
 
     private static CompletableFuture<Response> page(

@@ -6,6 +6,7 @@ import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Lane;
@@ -86,6 +87,17 @@ final class BackfillFeeder implements Backfiller.Host {
     /** Likewise, for all the buckets that are not held. */
     void whenPassed(CompletableFuture<Void> passed) {
         await(BackfillCursor::serial, passed);
+    }
+
+    /** Completes the future with where the backfills belong that the ledger may lack. If it cannot read them, it never does. */
+    void listWaiting(CompletableFuture<List<WaitingBackfills>> listed) {
+        BackfillCursor at = cursor;
+        waitingBuckets
+                .read(new TreeMap<>(source.state().unrecordedBackfills().tailMap(at.wholeThrough(), false)))
+                .thenAcceptAsync(
+                        entries -> listed.complete(WaitingBackfills.merged(
+                                entries.stream().map(each -> each.after(at)).toList())),
+                        source.readers());
     }
 
     private Waiter await(ToLongFunction<BackfillCursor> reached, CompletableFuture<Void> recorded) {
@@ -213,7 +225,7 @@ final class BackfillFeeder implements Backfiller.Host {
         }
         cursor = moved;
         leader.recordedBackfills(moved);
-        waitingBuckets.forgetThrough(moved.serial());
+        waitingBuckets.forgetThrough(moved.wholeThrough());
         answerWaiters();
         poll();
     }

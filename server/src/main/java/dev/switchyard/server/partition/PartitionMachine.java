@@ -13,7 +13,6 @@ import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.control.NewLogs;
-import dev.switchyard.server.ledger.LogDues;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.storage.Folders;
@@ -377,8 +376,8 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     /** Has a leader's feeder complete the result. It may never. */
-    CompletableFuture<Void> whenBackfills(BiConsumer<BackfillFeeder, CompletableFuture<Void>> await) {
-        CompletableFuture<Void> recorded = new CompletableFuture<>();
+    <T> CompletableFuture<T> whenBackfills(BiConsumer<BackfillFeeder, CompletableFuture<T>> await) {
+        CompletableFuture<T> recorded = new CompletableFuture<>();
         // A leader that was deposed while frozen would not know of later backfills.
         replica.confirmLeading()
                 .thenRunAsync(
@@ -390,16 +389,6 @@ final class PartitionMachine implements ReplicatedMachine {
                         },
                         loop);
         return recorded;
-    }
-
-    /** As {@link PartitionState#dueS}, or unknown if the asker has missed a split, and so does not ask every log. */
-    CompletableFuture<Long> dueS(int logs) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    PartitionState state = Objects.requireNonNull(open).state;
-                    return state.routing().logs(node.settings()) > logs ? LogDues.UNKNOWN : state.dueS();
-                },
-                loop);
     }
 
     /** Asks on the loop, once no other replica can know more. */

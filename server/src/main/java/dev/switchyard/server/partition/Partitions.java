@@ -1,5 +1,7 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.backfill.WaitingBackfills;
+import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -273,15 +275,18 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return whenBackfills(partition, BackfillFeeder::whenPassed);
     }
 
-    private CompletableFuture<Void> whenBackfills(
-            int partition, BiConsumer<BackfillFeeder, CompletableFuture<Void>> await) {
+    public CompletableFuture<List<WaitingBackfills>> waitingBackfills(int partition) {
+        return whenBackfills(partition, BackfillFeeder::listWaiting);
+    }
+
+    private <T> CompletableFuture<T> whenBackfills(
+            int partition, BiConsumer<BackfillFeeder, CompletableFuture<T>> await) {
         PartitionMachine machine = machines.get(partition);
         return machine == null ? new CompletableFuture<>() : machine.whenBackfills(await);
     }
 
-    /** See {@link PartitionMachine#dueS}. */
-    public CompletableFuture<Long> dueS(int partition, int logs) {
-        return machine(partition).dueS(logs);
+    public CompletableFuture<LogDue> due(int partition, int logs) {
+        return machine(partition).asLeader((state, identities) -> LogDue.of(state, shared.settings(), logs));
     }
 
     PartitionMachine machine(int partition) {

@@ -1,11 +1,10 @@
 package dev.switchyard.server.partition;
 
-import dev.switchyard.core.block.BlockReader;
-import dev.switchyard.core.block.EventBlock;
-import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.protocol.Bytes;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +15,7 @@ import java.util.function.LongFunction;
 final class WaitingBuckets {
     private final LongFunction<CompletableFuture<Bytes>> entries;
     private final Executor loop;
-    private final TreeMap<Long, CompletableFuture<BitSet>> bySerial = new TreeMap<>();
+    private final TreeMap<Long, CompletableFuture<WaitingBackfills>> bySerial = new TreeMap<>();
 
     /** @param entries reads the one with an index, on another thread */
     WaitingBuckets(LongFunction<CompletableFuture<Bytes>> entries, Executor loop) {
@@ -35,8 +34,8 @@ final class WaitingBuckets {
         } else if (!absent.isDone()) {
             bucketsOf(waiting.next())
                     .thenAcceptAsync(
-                            buckets -> {
-                                if (!buckets.get(bucket)) {
+                            entry -> {
+                                if (!entry.buckets().contains(bucket)) {
                                     completeIfAbsent(bucket, waiting, absent);
                                 }
                             },
@@ -44,22 +43,22 @@ final class WaitingBuckets {
         }
     }
 
-    private CompletableFuture<BitSet> bucketsOf(Map.Entry<Long, Long> entry) {
+    /** One after another, so that the log's readers are left for others. */
+    CompletableFuture<List<WaitingBackfills>> read(Map<Long, Long> waiting) {
+        List<WaitingBackfills> found = new ArrayList<>();
+        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+        for (Map.Entry<Long, Long> entry : waiting.entrySet()) {
+            done = done.thenComposeAsync(before -> bucketsOf(entry).thenAccept(found::add), loop);
+        }
+        return done.thenApply(all -> found);
+    }
+
+    private CompletableFuture<WaitingBackfills> bucketsOf(Map.Entry<Long, Long> entry) {
         return bySerial.compute(
                 entry.getKey(),
                 (serial, known) -> known != null && !known.isCompletedExceptionally()
                         ? known
-                        : entries.apply(entry.getValue()).thenApply(WaitingBuckets::bucketsIn));
-    }
-
-    private static BitSet bucketsIn(Bytes entry) {
-        BitSet buckets = new BitSet();
-        EventBlock events =
-                ((PartitionEntry.Batch) PartitionEntry.decode(entry)).backfill().events();
-        for (BlockReader event = BlockReader.alone(events); event.next(); ) {
-            buckets.set(event.seriesNames().buckets()[event.series()]);
-        }
-        return buckets;
+                        : entries.apply(entry.getValue()).thenApply(bytes -> WaitingBackfills.in(serial, bytes)));
     }
 
     void forgetThrough(long serial) {

@@ -75,12 +75,8 @@ class SinkTakeoverTest {
     }
 
     private void backUpAll(TestCluster cluster, String name) {
-        TestCluster.await(
-                "the backup holds every event",
-                () -> cluster.done("backup", folder.resolve(name))
-                                .get("unsealed")
-                                .asInt()
-                        == 0);
+        cluster.done("backup", folder.resolve(name), "--close");
+        cluster.done("reopen");
     }
 
     private static void sink(TestCluster cluster, Postgres postgres) {

@@ -138,6 +138,10 @@ public record StatusReport(
         if (clockTrouble != null) {
             warnings.add(clockTrouble.message());
         }
+        if (timeline.routing().closed()) {
+            warnings.add(
+                    "The cluster is closed to events for a planned move. If that is called off, run: switchyard reopen");
+        }
         for (Status.Node node : nodes) {
             node.idleVersions().stream()
                     .filter(idle -> idle.cause() != null)
