@@ -91,7 +91,7 @@ public final class RestateCommand extends ClusterCommand {
                 .forEach((size, count) -> text.append(
                         count > 0
                                 ? "\n  " + Text.count(count, "window") + " of " + size
-                                : "\n  No window of " + size + ", since none lies wholly in that span"));
+                                : "\n  No window of " + size + ", since none that is kept lies wholly in that span"));
         return text + (report.dryRun() ? "\nIt would record " : "\nRecorded ")
                 + Text.count(report.adjustments(), "adjustment") + ".\n";
     }

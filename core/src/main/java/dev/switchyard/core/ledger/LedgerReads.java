@@ -138,6 +138,10 @@ public final class LedgerReads {
     }
 
     /** None shows until a restore is done. */
+    public long timeS() {
+        return progress.timeS();
+    }
+
     public AdjustmentView adjustments() {
         return archive.adjustments.view().through(restoration.isAwaited() ? 0 : Long.MAX_VALUE);
     }

@@ -22,6 +22,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +55,8 @@ final class Recount {
     private final Map<Window, Origin> origins = new HashMap<>();
     private final Set<Window> restored = new HashSet<>();
     private final Set<Window> incomplete = new HashSet<>();
+    /** They are left out: nothing reads them any more, and their rows are not there to compare. */
+    private final Set<Window> expired = new HashSet<>();
 
     /**
      * @param mended if set, only the backfills of these meters are computed again. The windows' own rows are taken as they are.
@@ -72,6 +75,13 @@ final class Recount {
         for (long sizeS : sizesS) {
             sealedRows(within(span, sizeS).toList(), Selection.NONE, RowShare.ALL);
         }
+        if (sizesS.stream().allMatch(sizeS -> countKept(span, sizeS) == 0) && !expired.isEmpty()) {
+            throw Obstacle.refused(Collections.max(expired) + " has expired");
+        }
+    }
+
+    long countKept(Window span, long sizeS) {
+        return within(span, sizeS).filter(window -> !expired.contains(window)).count();
     }
 
     /** By each window's place in the list. Throws {@link RestateHost.TooLarge} if they pass the limit of a piece. */
@@ -100,9 +110,13 @@ final class Recount {
     }
 
     private void requireSealed(WindowRows read) {
+        if (read.expired()) {
+            expired.add(read.window());
+            return;
+        }
         WindowHeader header = read.header();
         if (header == null || !header.sealed()) {
-            throw Obstacle.refused(read.window() + (read.expired() ? " has expired" : " is not sealed yet"));
+            throw Obstacle.refused(read.window() + " is not sealed yet");
         }
         if (read.origin() == Origin.RESTORED) {
             restored.add(read.window());
@@ -151,6 +165,9 @@ final class Recount {
             Map<Integer, List<Bytes>> sealed = sealedRows(windows, new Selection(null, piece.buckets), piece.rows);
             for (int i = 0; i < windows.size(); i++) {
                 Window window = windows.get(i);
+                if (expired.contains(window)) {
+                    continue;
+                }
                 List<Bytes> rows = sealed.getOrDefault(i, List.of());
                 List<AdjustmentBlock> blocks = earlier.getOrDefault(window, List.of());
                 if (incomplete.contains(window) && hasInherited(blocks, cut.inheritedPosition())) {

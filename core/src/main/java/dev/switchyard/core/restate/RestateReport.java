@@ -1,6 +1,7 @@
 package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.Adjustment;
+import dev.switchyard.job.Aggregate;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
@@ -41,7 +42,8 @@ public record RestateReport(
                     each.count(),
                     each.sum(),
                     each.dimensions(),
-                    each.value());
+                    // A defined sum's value is its difference once more.
+                    Aggregate.SUM.toString().equals(each.aggregate()) ? null : each.value());
         }
     }
 }

@@ -149,9 +149,7 @@ public final class Restatement {
                     : Obstacle.refused(why);
         }
         Map<String, Long> windows = new LinkedHashMap<>();
-        settings.windowsS()
-                .forEach(sizeS -> windows.put(
-                        Durations.format(sizeS), Recount.within(whole, sizeS).count()));
+        settings.windowsS().forEach(sizeS -> windows.put(Durations.format(sizeS), recount.countKept(whole, sizeS)));
         return new RestateReport(
                 version,
                 build.id(),

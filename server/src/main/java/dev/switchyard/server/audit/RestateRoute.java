@@ -21,6 +21,7 @@ import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.transport.Futures;
 import dev.switchyard.transport.GroupCaller;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ import java.util.function.Supplier;
 public final class RestateRoute implements AutoCloseable {
     /** Over a month of minutes. */
     private static final int MAX_WINDOWS = 50_000;
+
+    /** Log time may stand still. */
+    private static final Duration TICK_PATIENCE = Duration.ofSeconds(5);
 
     private final RemoteRestating node;
     private final LongSupplier seenLogTimeS;
@@ -100,7 +104,8 @@ public final class RestateRoute implements AutoCloseable {
         long untilS = asked.endS();
         long sentS = sentS(request);
         RemoteAdjustments ledger = node.ledger.adjustments();
-        return ledger.cut()
+        return afterItsSecond(sentS)
+                .thenCompose(passed -> ledger.cut())
                 .thenAccept(cut -> RestateBounds.requireAbandonable(
                         asked,
                         cut.restated(),
@@ -147,7 +152,13 @@ public final class RestateRoute implements AutoCloseable {
         Window span = new Window(untilS - fromS, fromS);
         boolean dryRun = request.flag("dry_run");
         long sentS = sentS(request);
-        return inTurn(() -> Restatement.run(node, span, version, build, dryRun, sentS));
+        Supplier<Object> work = () -> Restatement.run(node, span, version, build, dryRun, sentS);
+        return dryRun ? inTurn(work) : afterItsSecond(sentS).thenCompose(passed -> inTurn(work));
+    }
+
+    /** The ledger refuses what was sent in an earlier second than another began in. So none may begin in the second of its sending. */
+    private CompletableFuture<?> afterItsSecond(long sentS) {
+        return node.ledger.adjustments().awaitTickAfter(sentS, TICK_PATIENCE);
     }
 
     /** For windows whose build fails on a backfill, or is gone. They cannot be restated while it waits. */

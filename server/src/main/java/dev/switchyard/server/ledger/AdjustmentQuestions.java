@@ -42,6 +42,8 @@ final class AdjustmentQuestions {
                 in -> blocks(in.getJson(AdjustmentSpan.class)),
                 LedgerWire.ADJUSTMENT_CUT,
                 in -> cut(),
+                LedgerWire.TICK_AFTER,
+                in -> tickAfter(in.getVarint(), in.getVarint()),
                 LedgerWire.INVOICE_STANDING,
                 in -> standing(in.getJson(InvoiceStanding.Query.class)),
                 LedgerWire.ADJUSTMENT_FRAMES,
@@ -56,6 +58,10 @@ final class AdjustmentQuestions {
 
     private static Question standing(InvoiceStanding.Query query) {
         return Question.of(reads -> Json.encode(reads.invoiceStanding(query))).after(null);
+    }
+
+    private static Question tickAfter(long timeS, long waitMs) {
+        return Question.of(reads -> Bytes.EMPTY).waitingFor(reads -> reads.timeS() > timeS, waitMs);
     }
 
     private static Question cut() {

@@ -46,6 +46,7 @@ final class LedgerWire {
     static final int ADJUSTMENT_CUT = 83;
     static final int ADJUSTMENT_FRAMES = 84;
     static final int INVOICE_STANDING = 90;
+    static final int TICK_AFTER = 95;
 
     record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages, boolean summed) {
         /** Not as JSON, which would be a tenth of a tenant's read. */

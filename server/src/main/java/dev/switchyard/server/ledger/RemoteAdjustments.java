@@ -63,6 +63,16 @@ public final class RemoteAdjustments {
                 reply -> Json.decode(reply, InvoiceStanding.class));
     }
 
+    /** Ends once the ledger's time is past that, or after the wait. */
+    public CompletableFuture<Bytes> awaitTickAfter(long timeS, Duration wait) {
+        return calls.call(
+                GroupId.LEDGER,
+                LedgerWire.TICK_AFTER,
+                out -> out.putVarint(timeS).putVarint(wait.toMillis()),
+                wait.toMillis(),
+                reply -> reply);
+    }
+
     public CompletableFuture<Cut> cut() {
         return calls.call(
                 GroupId.LEDGER, LedgerWire.ADJUSTMENT_CUT, LedgerCalls.NO_BODY, reply -> Json.decode(reply, Cut.class));

@@ -1,0 +1,87 @@
+package dev.switchyard.system;
+
+import static dev.switchyard.system.Biller.end;
+import static dev.switchyard.system.Biller.event;
+import static dev.switchyard.system.Biller.start;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.protocol.Window;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What {@code restate} takes, refuses and prints. */
+@Tag("long")
+class RestateCommandTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.of(3, Biller.SHARDED);
+
+    private final Biller biller = new Biller(CLUSTER);
+
+    @BeforeAll
+    static void deploy() {
+        CLUSTER.done("deploy", "double", "--set", "scale=2");
+        CLUSTER.done("deploy", "triple", "--set", "scale=3");
+    }
+
+    private Window backfilled(String tenant, long agoS) {
+        Window large = Window.containing(10, Instant.now().getEpochSecond() - agoS);
+        biller.backfill(List.of(event(tenant, start(large), 100)));
+        biller.awaitAdjustments(tenant, 2);
+        return large;
+    }
+
+    private static Cli restate(Window span, String version) {
+        return CLUSTER.run("restate", "--from", start(span), "--to", end(span), "--with", version);
+    }
+
+    @Test
+    void aDefinedSumShowsItsDifferenceAndNoNewValue(@TempDir Path folder) throws IOException {
+        Window large = backfilled("defined", 600);
+        Path meters = Files.writeString(folder.resolve("m"), "[{\"name\": \"m\", \"type\": \"calls\"}]");
+        CLUSTER.done("deploy", "defined", "--meters", meters);
+
+        assertThat(restate(large, "defined").exits(0).stdout()).containsPattern("defined +m +1 +100 +-\n");
+    }
+
+    @Test
+    void aLargeWindowIsRestatedThoughItsSmallOnesHaveExpired() {
+        Window large = backfilled("old", 7200);
+        Window small = new Window(2, large.startS());
+        CLUSTER.done("retention", "--window", "2s=1h");
+        String path = HttpUser.usagePath("old", 2, small.startS(), small.endS());
+        TestCluster.await("the small ones expire", () -> biller.user().statusOf(path) == 410);
+
+        assertThat(restate(small, "double").exits(1).stderr()).contains("has expired");
+        assertThat(restate(large, "double").exits(0).stdout()).contains("No window of 2s", "1 window of 10s");
+
+        assertThat(CLUSTER.api().usage("old", 10, start(large), end(large)).adjustedTotals())
+                .singleElement()
+                .satisfies(total -> assertThat(total.sum()).isEqualByComparingTo(BigDecimal.valueOf(200)));
+    }
+
+    @Test
+    void oneThatWasSentInTheSameSecondAndHeldUpDoesNotUndoTheLater() {
+        Window large = backfilled("raced", 1200);
+        Instant sent = CLUSTER.status().logTime().plusSeconds(1);
+        biller.user().awaitLogTime(sent);
+        String path = "/v1/restate?from=" + start(large) + "&to=" + end(large) + "&log_time=" + sent + "&with=";
+
+        CLUSTER.api().post(path + "triple", Map.of(), JsonNode.class);
+
+        assertThatThrownBy(() -> CLUSTER.api().post(path + "double", Map.of(), JsonNode.class))
+                .hasMessageContaining("has taken over");
+        assertThat(biller.invoice("raced", large)).isEqualTo(" / calls 1 300");
+    }
+}
