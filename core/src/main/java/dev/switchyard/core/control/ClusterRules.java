@@ -46,6 +46,8 @@ final class ClusterRules {
             return replaceAfter(after.seconds());
         } else if (command instanceof Command.Close || command instanceof Command.Reopen) {
             return setClosed(command instanceof Command.Close);
+        } else if (command instanceof Command.FinalizeUpgrade upgrade) {
+            return raiseVersion(upgrade.clusterVersion(), objection);
         } else if (command instanceof Command.ConfirmTime confirmed) {
             Refusal.ifAny(objection);
             state.note(actor, "confirm_time", confirmed.time().toString(), null);
@@ -99,6 +101,20 @@ final class ClusterRules {
                     state.timeline.routing().newestNumber());
         }
         return Outcome.done(detail, Map.of("closed", closed));
+    }
+
+    private Outcome raiseVersion(int version, @Nullable String objection) {
+        if (version > state.timeline.routing().clusterVersion()) {
+            Refusal.ifAny(objection);
+            state.timeline = state.timeline.withClusterVersion(version, state.settings);
+            state.note(
+                    actor,
+                    "upgrade",
+                    "to cluster version " + version,
+                    state.timeline.routing().newestNumber());
+        }
+        int active = state.timeline.routing().clusterVersion();
+        return Outcome.done("the cluster is at version " + active, Map.of("cluster_version", active));
     }
 
     private Outcome createToken(Command.CreateToken create) {

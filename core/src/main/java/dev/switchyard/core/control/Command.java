@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.RemoveNode.class, name = "remove_node"),
     @JsonSubTypes.Type(value = Command.ReplaceAfter.class, name = "replace_after"),
     @JsonSubTypes.Type(value = Command.DeclareCurrent.class, name = "declare_current"),
+    @JsonSubTypes.Type(value = Command.FinalizeUpgrade.class, name = "finalize_upgrade"),
     @JsonSubTypes.Type(value = Command.ConfirmTime.class, name = "confirm_time"),
     @JsonSubTypes.Type(value = Command.Close.class, name = "close"),
     @JsonSubTypes.Type(value = Command.Reopen.class, name = "reopen"),
@@ -180,6 +181,9 @@ public sealed interface Command {
 
     /** Opens the rejoin gate on a node, for one group or (null) for all that wait there. It needs no control leader. */
     record DeclareCurrent(String node, @Nullable GroupId group) implements Command {}
+
+    /** Raises the cluster version. It names the version, so that one which was held up cannot finalize a later upgrade. */
+    record FinalizeUpgrade(@JsonProperty(required = true) int clusterVersion) implements Command {}
 
     /** Lets log time follow the wall clocks over a jump or a long outage, if they show about this time. */
     record ConfirmTime(Instant time) implements Command {}

@@ -70,6 +70,7 @@ public record Precedence(Map<String, Long> revisions) {
         if (command instanceof Command.Deploy
                 || command instanceof Command.KeepBuild
                 || command instanceof Command.DeclareCurrent
+                || command instanceof Command.FinalizeUpgrade
                 || command instanceof Command.ConfirmTime) {
             return null;
         } else if (command instanceof Command.CreateToken create) {

@@ -379,6 +379,9 @@ public final class ControlLeader {
                             state.timeline, retire.version(), state.config.builds(), state.settings, recentLedger());
         } else if (request.command() instanceof Command.RemoveNode remove && census.up(remove.node(), nowMs) != null) {
             objection = remove.node() + " is running and would join again; stop it first";
+        } else if (request.command() instanceof Command.FinalizeUpgrade upgrade) {
+            objection = UpgradeProgress.towards(upgrade.clusterVersion(), state.roster, census, nowMs)
+                    .objection();
         } else if (request.command() instanceof Command.ConfirmTime confirmed) {
             objection = clock.objection(confirmed.time(), nowMs);
         } else if (request.command() instanceof Command.SetRetention retention) {

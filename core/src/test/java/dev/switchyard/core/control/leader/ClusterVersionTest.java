@@ -1,0 +1,81 @@
+package dev.switchyard.core.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Release;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterVersionTest {
+    private static final int NEXT = ClusterVersion.NEWEST + 1;
+    private static final Command FINALIZE = new Command.FinalizeUpgrade(NEXT);
+
+    private final Rig rig = new Rig();
+
+    private void upgrade(String... nodes) {
+        List.of(nodes).forEach(node -> rig.releases.put(node, new Release("9.0.0", ClusterVersion.OLDEST, NEXT)));
+        rig.run(1);
+    }
+
+    @Test
+    void itRisesOnlyOnceEveryMemberSupportsIt() {
+        upgrade("n0", "n2");
+        assertThat(rig.status().nodes())
+                .extracting(Status.Node::release)
+                .containsExactly("9.0.0", Release.NUMBER, "9.0.0");
+        assertThat(rig.status().upgrade()).isEqualTo(new UpgradeProgress(NEXT, List.of("n1"), List.of()));
+        assertThat(rig.refused(FINALIZE)).contains("restart n1");
+        assertThat(rig.status().clusterVersion()).isEqualTo(ClusterVersion.FIRST);
+
+        upgrade("n1");
+        assertThat(rig.status().clusterVersion()).isEqualTo(ClusterVersion.FIRST);
+        rig.done(FINALIZE);
+        assertThat(rig.status().clusterVersion()).isEqualTo(NEXT);
+    }
+
+    @Test
+    void aMemberThatIsDownHoldsItBackWhateverItLastRan() {
+        upgrade("n0", "n1", "n2");
+        rig.down.add("n2");
+        rig.run(4);
+        assertThat(rig.refused(FINALIZE)).contains("start or remove n2");
+    }
+
+    @Test
+    void finalizingAgainChangesNothingAndNeverLowersIt() {
+        upgrade("n0", "n1", "n2");
+        rig.done(FINALIZE);
+        long epoch = rig.status().epoch();
+        rig.down.add("n2");
+        rig.run(4);
+        rig.done(FINALIZE);
+        rig.done(new Command.FinalizeUpgrade(ClusterVersion.FIRST));
+        assertThat(rig.status().epoch()).isEqualTo(epoch);
+        assertThat(rig.status().clusterVersion()).isEqualTo(NEXT);
+    }
+
+    @Test
+    void aGuardedRampGoesOnThroughItAndLaterEpochsKeepIt() {
+        upgrade("n0", "n1", "n2");
+        rig.deployed("v2").done(Command.RampStart.of("v2", List.of(50.0, 100.0), 60, false));
+        rig.runUntil(() -> rig.ramp().percent() == 50);
+        Epoch before = rig.state.timeline().routing().newest();
+        rig.done(FINALIZE);
+        assertThat(rig.state.timeline().routing().newest())
+                .returns(before.owners(), Epoch::owners)
+                .returns(before.guard(), Epoch::guard);
+
+        rig.failOver();
+        rig.runUntil(() -> rig.ramp().phase() == Status.Phase.COMPLETE);
+        assertThat(rig.state.timeline().routing().clusterVersion()).isEqualTo(NEXT);
+        assertThat(rig.state
+                        .timeline()
+                        .routing()
+                        .at(before.effectiveFromS() - 1)
+                        .clusterVersion())
+                .isEqualTo(ClusterVersion.FIRST);
+    }
+}

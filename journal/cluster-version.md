@@ -1,0 +1,59 @@
+# A cluster version
+
+**The problem.** Switchyard exists so that an upgrade need not stop billing, yet its own upgrade stopped every node. Each format had a number of its own, which
+told a reader that it could not go on, and told a writer nothing. The hello had one number too, and [nobody raised it for 0.4](bugs/W12-old-release-is-let-in.md).
+
+**The design** is that of Kafka's `metadata.version` and CockroachDB's cluster version. A build supports a range of versions. The cluster is at one. A new release writes
+only what that version allows, so the old one can read it, and a node can go back. `upgrade finalize` raises the version once every member supports it.
+
+## Where the version lives
+
+| Option | For | Against |
+| --- | --- | --- |
+| In control's config | Every node has a copy, also on disk. | A log's replicas would each learn it at another place in their log, so it could not gate anything that a replay decides. |
+| A record of its own in each log | It is in order. | A second mechanism beside `Advance`, in three kinds of log. |
+| **In the epoch** | It reaches every log and worker in order, with no new code, and a window has one. | Finalizing costs an epoch that moves nothing, as a split does. |
+
+So there is one question, `Routing.clusterVersion()`, and every part has a `Routing`. Epochs before the first `finalize` leave the field out, so they have the bytes that 0.4 wrote.
+
+## Who is refused, and where
+
+A node cannot be told by one check, since what it knows at its start differs.
+
+| Case | Check |
+| --- | --- |
+| Ranges do not overlap, or the caller lacks the active version | The server, at the hello and for each request, since the version rises while connections stay open. |
+| The node that is called is too old, and does not know it yet | The caller, from the hello's answer. Otherwise a leader would fill an empty old node with entries that it cannot read. |
+| A node went back after `finalize`, with its data | `control/version.json`, before any log is opened. The process exits and names both releases. |
+| The same with an empty disk | Its calls are refused, so it never hears a tick. Its log says why, and it opens no HTTP port. |
+
+The caller's check is one-sided on purpose. With both sides checked, a node with an old disk would believe in a version that its upgraded peers have dropped, refuse to call them, and so never learn better.
+
+`finalize` goes by heartbeats of the last 3 s, and a member that is down blocks it. Storing each member's last range in the roster would let a dead node pass, but that node may be down because it is being
+rolled back. A node that goes back within those 3 s is refused when it starts, and must go forward again. Nothing is lost.
+
+The command names its version. Otherwise one that was held up could finalize the next upgrade.
+
+## JSON, not Protobuf
+
+The plan was to write new messages with Protobuf. They are JSON records instead, through the Jackson that `protocol` already has.
+
+| | Protobuf | Jackson records |
+| --- | --- | --- |
+| Written by hand | A schema, and a mapping to and from each domain record, since the rules work on records | Nothing |
+| The build and the Java client | `protoc` for each platform, and one more jar for users. Ratis's copy is shaded, and only `raft` has it. | Nothing new |
+| An unknown field is an error | Only by walking each message's unknown fields | One flag |
+| Renaming a field | Free | A change of format, which the golden files show |
+| Size and speed | Better | Control writes about one entry a second |
+
+Control's entries, snapshot, calls and epochs were JSON already. Protobuf would earn its place where hand-written binary messages are many and frequent, as in the ledger's calls.
+
+`Decoder.getJson` now refuses unknown fields, on the wire too: a command with a new option must not lose it on its way to an old leader. Hellos, and the HTTP replies that clients read, stay lenient.
+Before that was switched on, the properties of all records in the builds of 0.1 to 0.4 were compared by reflection. No stored record had lost a field. But Jackson writes a field for each `isX()` method and then does
+not know it, and 0.4 stored `of_the_machine` in that way with each late use. So the strict reader passes over what the writer's getters add.
+
+## What is left
+
+- A new cluster starts at version 1. The first release that has a version 2 should put the founding version into the charter, since `ControlState.founding` must give the same state in every release.
+- Events are also decoded in `send` and the Kafka source, which do not learn the active version. A gate in the decoder needs it in the hello's answer.
+- A few messages of `raft` and replies of the ledger are read with the lenient `Json.decode`. None of them is copied into a log.
