@@ -23,7 +23,7 @@ NOTE_FIRST_COMMITS = [
 ]
 RELEASE_PARKED = "parked.release(tickS, run -> listener.events(BlockReader.alone(run.events()), true));"
 REVEAL = "each.reveal(seals ? Long.MAX_VALUE : committedS)"
-STEP_IS_CURRENT = "step.revision() == config.revision()"
+STEP_IS_CURRENT = "step.revision() == state.config.revision()"
 
 MISTAKES = {
     "`duplicate` is answered before the original is valid": [
@@ -79,21 +79,27 @@ MISTAKES = {
         ("LedgerState", "if (tickS > timeS())", "if (true)"),
     ],
     "a ramp step lands after `pause`": [
-        ("ControlState", STEP_IS_CURRENT,
-         f"({STEP_IS_CURRENT} || (step.revision() + 1 == config.revision() && config.livePlan() != null"
-         " && config.livePlan().paused()))"),
+        ("Rules", STEP_IS_CURRENT,
+         f"({STEP_IS_CURRENT} || (step.revision() + 1 == state.config.revision() && state.config.livePlan() != null"
+         " && state.config.livePlan().paused()))"),
     ],
     "a ramp step undoes a rollback": [
-        ("ControlState", STEP_IS_CURRENT,
-         f"({STEP_IS_CURRENT} || (step.revision() + 1 == config.revision() && config.ramp().undone()))"),
+        ("Rules", STEP_IS_CURRENT,
+         f"({STEP_IS_CURRENT} || (step.revision() + 1 == state.config.revision() && state.config.ramp().undone()))"),
         ("RampRules", "void step(Change.Step change) { Ramp ramp = planned();",
          "void step(Change.Step change) { Ramp ramp = state.config.ramp();"),
     ],
     "a rollback is acknowledged before it is known to be valid": [
-        ("CommandDesk", "if (command.inLog) {",
-         "if (command.inLog) { if (command.request.command() instanceof Command.Rollback) {"
-         " var hoped = ControlState.restore(state.settings, state.snapshot()); hoped.apply(prepare.apply(command.request));"
-         " command.reply.accept(hoped.answer(command.request.id())); }"),
+        ("Decider", "sent = next;", "sent = next; TOLD.set(ControlState.restore(state.settings, state.snapshot()));"
+         " changes.forEach(TOLD.get()::apply);"),
+        ("Decider", "private boolean caughtUp;", "private boolean caughtUp; static final ThreadLocal<ControlState> TOLD = new ThreadLocal<>();"),
+        ("CommandDesk", "propose.accept(command.request);",
+         "Decider.TOLD.remove(); propose.accept(command.request); if (command.request.command() instanceof Command.Rollback"
+         " && Decider.TOLD.get() != null && Decider.TOLD.get().answer(command.request.id()) != null) {"
+         " command.reply.accept(Decider.TOLD.get().answer(command.request.id())); }"),
+    ],
+    "a decision takes effect after a tick that it did not count on": [
+        ("Decision", "&& ticksS.equals(tickedS)", ""),
     ],
     "a read joins a barrier that began before it": [
         ("LedgerLeader", "if (resigned || waiting.size() >= MAX_WAITING) {",

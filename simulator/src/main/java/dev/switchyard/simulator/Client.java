@@ -1,7 +1,7 @@
 package dev.switchyard.simulator;
 
-import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
 import dev.switchyard.core.ledger.Offer;
@@ -137,7 +137,7 @@ final class Client {
     }
 
     /** Tries once. */
-    void upload(Change.JarChunk chunk) {
+    void upload(ControlEntry.JarChunk chunk) {
         cluster.<ControlReplica, Void>callLeader(
                 machine, cluster.control, (leader, reply) -> leader.store(chunk), stored -> {}, () -> {});
     }

@@ -1,8 +1,8 @@
 package dev.switchyard.simulator;
 
-import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.Plan;
 import dev.switchyard.core.control.Ramp;
 import dev.switchyard.core.control.cluster.Tokens;
@@ -114,7 +114,7 @@ final class Operator {
 
     /** Uploads are repeated, overlap and break off. The founding jar is among them. */
     private void uploadAChunk() {
-        client.upload(new Change.JarChunk(world.oneOf(JARS), world.between(0, 1), 2));
+        client.upload(new ControlEntry.JarChunk(world.oneOf(JARS), world.between(0, 1), 2));
     }
 
     /** With no regard to whether it makes sense. */

@@ -6,21 +6,20 @@ import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
-import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** An entry of the control log. A revision is the one that it was prepared at: at any other, it is void. */
+/**
+ * What the leader asks the {@link Rules} for. A revision is the one that it was prepared at: at any other, it is void.
+ * Releases up to 0.4 logged these themselves, in JSON. A new kind is never stored, and needs no name here.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Change.Tick.class, name = "tick"),
     @JsonSubTypes.Type(value = Change.Barrier.class, name = "barrier"),
     @JsonSubTypes.Type(value = Change.Upgrade.class, name = "upgrade"),
-    @JsonSubTypes.Type(value = Change.FitRemember.class, name = "fit_remember"),
     @JsonSubTypes.Type(value = Change.Order.class, name = "order"),
     @JsonSubTypes.Type(value = Change.Step.class, name = "step"),
     @JsonSubTypes.Type(value = Change.Finish.class, name = "finish"),
@@ -37,12 +36,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Change.JarChunk.class, name = "jar_chunk")
 })
 public sealed interface Change {
-    /** Format 1, up to release 0.3, has fewer kinds and fields. */
-    int FORMAT = 2;
-
+    /** Only in an {@link OldRequest}. */
     record Tick(long timeS) implements Change {}
 
-    /** Changes nothing. A leader that sees its own applied knows that it has applied all before it. */
+    /** Only in an {@link OldRequest}. */
     record Barrier(long mark) implements Change {}
 
     /** Entries before the first of these follow the rules of release 0.3, so that a replay does what they did. */
@@ -154,19 +151,9 @@ public sealed interface Change {
     /** The logs of the last split are founded, and may move. */
     record Born(long rosterRevision) implements Change {}
 
-    /** The chunk's bytes follow in the entry. They are the host's to store. */
+    /** Drops the jars that no build has used since they were uploaded, an hour ago. */
+    record ForgetJars() implements Change {}
+
+    /** Only in an {@link OldRequest}. */
     record JarChunk(String sha256, int index, int count) implements Change {}
-
-    default Bytes encode() {
-        return encode(Bytes.EMPTY);
-    }
-
-    default Bytes encode(Bytes attachment) {
-        return new Encoder().putByte(FORMAT).putJson(this).putRaw(attachment).bytes();
-    }
-
-    /** Leaves the decoder at the attachment. */
-    static Change read(Decoder in) {
-        return in.expectFormat(1, FORMAT, "a control entry").getJson(Change.class);
-    }
 }

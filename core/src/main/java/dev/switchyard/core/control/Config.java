@@ -137,4 +137,9 @@ public record Config(
     Config withTokens(Map<String, Grant> changed) {
         return new Config(revision + 1, versions, ramp, retention, changed, lateUses, keptBuilds);
     }
+
+    /** At the same revision, for a {@link ConfigPatch}. */
+    Config holding(List<JobVersion> otherVersions, Map<String, Grant> otherTokens) {
+        return new Config(revision, otherVersions, ramp, retention, otherTokens, lateUses, keptBuilds);
+    }
 }

@@ -1,8 +1,11 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.MapPatches;
 import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.core.control.cluster.RosterPatch;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -22,36 +25,37 @@ import org.jspecify.annotations.Nullable;
 /** Control's state machine: a function of its log alone. One thread uses it, and its getters return immutable values. */
 public final class ControlState {
     static final String GUARD = "(guard)";
-    /** The trail's action for an entry that could not be carried out, and so changed nothing. */
+    /** The trail's action for a change that could not be carried out, and so changed nothing. */
     public static final String VOID = "void";
 
-    /** Format 1, up to release 0.3, lacks the last three fields. */
-    private static final int SNAPSHOT_FORMAT = 2;
+    /** Format 1, up to release 0.3, lacks the last four fields, and format 2 the last. */
+    private static final int SNAPSHOT_FORMAT = 3;
 
     private static final int MAX_TRAIL = 50_000;
     private static final int MAX_ANSWERS = 1024;
-    private static final long UNUSED_JAR_S = 3600;
 
     public final Settings settings;
     public Timeline timeline;
     public Config config;
     public Roster roster;
     /** How far partitions may have trimmed their logs under earlier settings of retention. */
-    private long logTrimmedS;
+    long logTrimmedS;
 
-    private boolean upgraded;
-    private Precedence precedence;
+    boolean upgraded;
+    Precedence precedence;
 
     /** The versions whose older builds may still commit. Immutable. */
-    private List<String> unfenced;
+    List<String> unfenced;
 
-    private final List<TrailEntry> trail;
-    private final Map<String, Outcome> answers = new LinkedHashMap<>();
-    private final NavigableMap<String, Jar> jars;
+    private long decisions;
+
+    final List<TrailEntry> trail;
+    final Map<String, Outcome> answers = new LinkedHashMap<>();
+    final NavigableMap<String, Jar> jars;
 
     record Jar(int stored, int count, long touchedS) {}
 
-    record Answer(String id, Outcome outcome) {}
+    public record Answer(String id, Outcome outcome) {}
 
     record Snapshot(
             Timeline timeline,
@@ -63,7 +67,8 @@ public final class ControlState {
             long logTrimmedS,
             boolean upgraded,
             @Nullable Precedence precedence,
-            @Nullable List<String> unfenced) {}
+            @Nullable List<String> unfenced,
+            long decisions) {}
 
     private ControlState(Settings settings, Snapshot snapshot) {
         this.settings = settings;
@@ -74,6 +79,7 @@ public final class ControlState {
         upgraded = snapshot.upgraded();
         precedence = Objects.requireNonNullElse(snapshot.precedence(), Precedence.NONE);
         unfenced = Objects.requireNonNullElse(snapshot.unfenced(), List.of());
+        decisions = snapshot.decisions();
         trail = new ArrayList<>(snapshot.trail());
         snapshot.answers().forEach(answer -> answers.put(answer.id(), answer.outcome()));
         jars = new TreeMap<>(snapshot.jars());
@@ -98,7 +104,8 @@ public final class ControlState {
                         0,
                         false,
                         null,
-                        null));
+                        null,
+                        0));
     }
 
     public static ControlState restore(Settings settings, Bytes snapshot) {
@@ -107,92 +114,119 @@ public final class ControlState {
     }
 
     public Bytes snapshot() {
-        List<Answer> kept = answers.entrySet().stream()
-                .map(e -> new Answer(e.getKey(), e.getValue()))
-                .toList();
-        return new Encoder()
-                .putByte(SNAPSHOT_FORMAT)
-                .putJson(new Snapshot(
-                        timeline, config, roster, trail, kept, jars, logTrimmedS, upgraded, precedence, unfenced))
-                .bytes();
+        return new Encoder().putByte(SNAPSHOT_FORMAT).putJson(contents()).bytes();
     }
 
-    /** Never throws: every replica would, and again at each start. An entry that fails changes only the trail. */
-    public void apply(Change change) {
-        Runnable undo = undoer();
-        try {
-            follow(change);
-        } catch (RuntimeException failure) {
-            undo.run();
-            String why = failure instanceof Refusal refusal ? refusal.reason() : failure.toString();
-            if (change instanceof Change.Order order) {
-                remember(order.request().id(), Outcome.refused("control failed, and changed nothing: " + why));
-            }
-            String detail = change.getClass().getSimpleName() + ": " + why;
-            // A leader proposes an automatic change again for as long as it is called for.
-            if (trail.isEmpty() || !trail.get(trail.size() - 1).detail().equals(detail)) {
-                note("(cluster)", VOID, detail, null);
-            }
+    private Snapshot contents() {
+        return new Snapshot(
+                timeline,
+                config,
+                roster,
+                trail,
+                keptAnswers(),
+                jars,
+                logTrimmedS,
+                upgraded,
+                precedence,
+                unfenced,
+                decisions);
+    }
+
+    private List<Answer> keptAnswers() {
+        return answers.entrySet().stream()
+                .map(kept -> new Answer(kept.getKey(), kept.getValue()))
+                .toList();
+    }
+
+    /** Applies an entry of the log. What it does with one may never change, since replicas replay from different snapshots. */
+    public void replay(ControlEntry entry) {
+        if (entry instanceof ControlEntry.Tick tick) {
+            timeline = timeline.withTick(tick.timeS());
+        } else if (entry instanceof ControlEntry.JarChunk chunk) {
+            store(chunk);
+        } else if (entry instanceof Decision decision && decision.basis().holdsIn(this)) {
+            take(decision);
+        } else if (entry instanceof OldRequest request) {
+            apply(request.change());
         }
+        trimTrail();
+    }
+
+    /** Runs the rules on this state itself, past the log. */
+    public void apply(Change change) {
+        new Rules(this).apply(change);
+    }
+
+    /** What the rules make of the changes, once the basis's ticks have come; null if nothing. This state stays as it is. */
+    public @Nullable Decision decide(Decision.Basis basis, List<Change> changes) {
+        ControlState before = new ControlState(settings, contents());
+        basis.ticksS().forEach(tickS -> before.replay(new ControlEntry.Tick(tickS)));
+        ControlState draft = new ControlState(settings, before.contents());
+        changes.forEach(draft::apply);
+        if (draft.contents().equals(before.contents())) {
+            return null;
+        }
+        Decision decision = draft.differenceFrom(before, basis);
+        before.replay(decision);
+        draft.decisions++;
+        draft.trimTrail();
+        if (!draft.contents().equals(before.contents())) {
+            throw new IllegalStateException("the rules have changed something that a decision does not carry");
+        }
+        return decision;
+    }
+
+    private Decision differenceFrom(ControlState before, Decision.Basis basis) {
+        List<Epoch> epochs = timeline.routing().epochs();
+        Map<String, Long> forgottenJars = new TreeMap<>();
+        MapPatches.removed(before.jars, jars)
+                .forEach(jar -> forgottenJars.put(
+                        jar, Objects.requireNonNull(before.jars.get(jar)).touchedS()));
+        return new Decision(
+                basis,
+                config.equals(before.config) ? null : ConfigPatch.between(before.config, config),
+                roster.equals(before.roster) ? null : RosterPatch.between(before.roster, roster),
+                List.copyOf(epochs.subList(before.timeline.routing().epochs().size(), epochs.size())),
+                List.copyOf(trail.subList(before.trail.size(), trail.size())),
+                keptAnswers().stream()
+                        .filter(kept -> !kept.outcome().equals(before.answer(kept.id())))
+                        .toList(),
+                forgottenJars,
+                logTrimmedS,
+                upgraded,
+                precedence,
+                unfenced);
+    }
+
+    private void take(Decision decision) {
+        decisions++;
+        config = decision.config() == null ? config : decision.config().appliedTo(config);
+        roster = decision.roster() == null ? roster : decision.roster().appliedTo(roster);
+        timeline = new Timeline(timeline.runs(), timeline.routing().with(decision.epochs()));
+        trail.addAll(decision.notes());
+        decision.answers().forEach(answer -> remember(answer.id(), answer.outcome()));
+        jars.entrySet()
+                .removeIf(jar -> Objects.equals(
+                        decision.forgottenJars().get(jar.getKey()),
+                        jar.getValue().touchedS()));
+        logTrimmedS = decision.logTrimmedS();
+        upgraded = decision.upgraded();
+        precedence = decision.precedence();
+        unfenced = decision.unfenced();
+    }
+
+    private void trimTrail() {
         trail.subList(0, Math.max(0, trail.size() - MAX_TRAIL)).clear();
     }
 
-    /** What puts back all that rules can change. */
-    private Runnable undoer() {
-        Timeline oldTimeline = timeline;
-        Config oldConfig = config;
-        Roster oldRoster = roster;
-        long oldLogTrimmedS = logTrimmedS;
-        List<String> oldUnfenced = unfenced;
-        int notes = trail.size();
-        return () -> {
-            timeline = oldTimeline;
-            config = oldConfig;
-            roster = oldRoster;
-            logTrimmedS = oldLogTrimmedS;
-            unfenced = oldUnfenced;
-            trail.subList(notes, trail.size()).clear();
-        };
+    /** How many {@link Decision}s have taken effect. */
+    public long decisions() {
+        return decisions;
     }
 
-    private void follow(Change change) {
-        if (change instanceof Change.Tick tick) {
-            timeline = timeline.withTick(tick.timeS());
-            jars.entrySet().removeIf(jar -> timeS() - jar.getValue().touchedS() > UNUSED_JAR_S && !inUse(jar.getKey()));
-        } else if (change instanceof Change.Upgrade && !upgraded) {
-            upgraded = true;
-            new UpgradeRules(this, "(cluster)").upgrade();
-        } else if (change instanceof Change.FitRemember fit) {
-            new ClusterRules(this, "(cluster)").fitRemember(fit.keepableS());
-        } else if (change instanceof Change.Order order) {
-            obey(order);
-        } else if (change instanceof Change.Step step && step.revision() == config.revision()) {
-            new RampRules(this, "(plan)").step(step);
-        } else if (change instanceof Change.Finish finish && finish.revision() == config.revision()) {
-            new RampRules(this, "(plan)").finish();
-        } else if (change instanceof Change.Abort abort && abort.revision() == config.revision()) {
-            new RampRules(this, GUARD).rollback(abort.reason());
-        } else if (change instanceof Change.Repair repair && repair.revision() == config.revision()) {
-            new RecomputeRules(this, GUARD).repair(repair);
-        } else if (change instanceof Change.Replace replace && replace.revision() == config.revision()) {
-            new RecomputeRules(this, "(cluster)").replace(replace);
-        } else if (change instanceof Change.Loaded loaded) {
-            new VersionRules(this, "(cluster)").loaded(loaded);
-        } else if (change instanceof Change.Fence fence) {
-            new RecomputeRules(this, "(cluster)").fence(fence.version(), fence.build());
-        } else if (change instanceof Change.LateUse use) {
-            new VersionRules(this, "(cluster)").usedLate(use);
-        } else if (change instanceof Change.Joined joined) {
-            new ClusterRules(this, "(cluster)").join(joined.members());
-        } else if (change instanceof Change.Moves moves && moves.rosterRevision() == roster.revision()) {
-            new ClusterRules(this, "(cluster)").move(moves);
-        } else if (change instanceof Change.Split split && split.rosterRevision() == roster.revision()) {
-            new ClusterRules(this, "(cluster)").split(split);
-        } else if (change instanceof Change.Born born && born.rosterRevision() == roster.revision()) {
-            roster = roster.withoutBirths();
-        } else if (change instanceof Change.JarChunk chunk) {
-            store(chunk);
-        }
+    /** Whether a {@link Change.ForgetJars} is called for. */
+    public boolean hasUnusedJars() {
+        return !new Rules(this).unusedJars().isEmpty();
     }
 
     public Timeline timeline() {
@@ -289,87 +323,12 @@ public final class ControlState {
                         entry -> entry.action().equals(action) && entry.detail().equals(detail));
     }
 
-    private void obey(Change.Order order) {
-        Request request = order.request();
-        if (order.revision() != config.revision() || answers.containsKey(request.id())) {
-            return;
-        }
-        if (upgraded && isRevoked(request.actor())) {
-            remember(request.id(), Outcome.refused("the token " + request.actor() + " has been revoked"));
-            return;
-        }
-        if (precedence.isOvertaken(request, config.ramp())) {
-            remember(request.id(), Outcome.refused(Precedence.OVERTAKEN));
-            return;
-        }
-        Runnable undo = undoer();
-        Outcome outcome;
-        try {
-            outcome = decide(order, request.command(), request.actor());
-        } catch (Refusal refusal) {
-            undo.run();
-            outcome = Outcome.refused(refusal.reason());
-        }
-        remember(request.id(), outcome);
-        // One that finds nothing to stop must hold too, against a first step that is still on its way.
-        boolean holds = outcome.succeeded()
-                || (order.refusalHolds()
-                        ? Precedence.stopsRamp(request.command())
-                        : request.command() instanceof Command.Rollback && config.ramp() == null);
-        if (upgraded && Precedence.subject(request.command()) != null && holds) {
-            config = config.revision() == order.revision() ? config.revised() : config;
-            precedence = precedence.after(request.command(), config.revision());
-        }
-    }
-
-    /** The node that took the command may not have heard yet. */
-    private boolean isRevoked(String token) {
-        return config.tokens().values().stream().noneMatch(grant -> grant.name().equals(token))
-                && noted("token_revoke", token);
-    }
-
-    private Outcome decide(Change.Order order, Command command, String actor) {
-        VersionRules versions = new VersionRules(this, actor);
-        RampRules ramps = new RampRules(this, actor);
-        RecomputeRules recomputes = new RecomputeRules(this, actor);
-        if (command instanceof Command.Deploy deploy) {
-            return versions.deploy(deploy);
-        } else if (command instanceof Command.Patch patch) {
-            return patch.recompute()
-                    ? recomputes.patch(patch, order)
-                    : new CopiedRowsRules(this, actor).patch(patch, order);
-        } else if (command instanceof Command.Retire retire) {
-            return versions.retire(retire.version(), order.objection());
-        } else if (command instanceof Command.KeepBuild keep) {
-            return versions.keep(keep.version(), keep.build());
-        } else if (command instanceof Command.RampSet set) {
-            return ramps.set(set, order.buckets(), order.objection());
-        } else if (command instanceof Command.RampStart start) {
-            return ramps.start(start, order.guards(), order.byMember());
-        } else if (command instanceof Command.Pause) {
-            return ramps.pause();
-        } else if (command instanceof Command.Resume) {
-            return ramps.resume();
-        } else if (command instanceof Command.Rollback rollback) {
-            String last = ramps.lastRamp().candidate();
-            Refusal.unless(
-                    rollback.candidate() == null || last.equals(rollback.candidate()),
-                    "the last ramp is now that of " + last + ", so nothing was rolled back");
-            return rollback.recompute() ? recomputes.rollback(order) : ramps.rollback("rolled back by " + actor);
-        } else if (command instanceof Command.Waive waive) {
-            return recomputes.waive(waive.version(), order);
-        } else if (command instanceof Command.SetRetention) {
-            logTrimmedS = logKeptAfterS();
-        }
-        return new ClusterRules(this, actor).decide(command, order.objection());
-    }
-
-    private void store(Change.JarChunk chunk) {
+    private void store(ControlEntry.JarChunk chunk) {
         int stored = jars.getOrDefault(chunk.sha256(), new Jar(0, 0, 0)).stored();
         jars.put(chunk.sha256(), new Jar(chunk.index() == stored ? stored + 1 : stored, chunk.count(), timeS()));
     }
 
-    private boolean inUse(String sha256) {
+    boolean inUse(String sha256) {
         return config.allBuilds().stream().anyMatch(build -> sha256.equals(build.jarSha256()));
     }
 }

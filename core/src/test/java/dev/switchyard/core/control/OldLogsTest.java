@@ -42,7 +42,7 @@ class OldLogsTest {
                 default -> {
                     Encoder entry =
                             new Encoder().putByte(Integer.parseInt(parts[0])).putBytes(json);
-                    state.apply(Change.read(new Decoder(entry.bytes())));
+                    state.replay(ControlEntry.read(new Decoder(entry.bytes())));
                 }
             }
         }

@@ -86,7 +86,7 @@ class OlderEntriesTest {
         order(PLAN, true);
         state.apply(new Change.Step(revision(), BucketSet.ALL, "", true));
         GuardTerms guard = newest().guard();
-        state.apply(new Change.JarChunk(JOB.jarSha256(), 0, 2));
+        state.replay(new ControlEntry.JarChunk(JOB.jarSha256(), 0, 2));
 
         state.apply(new Change.Repair(revision(), guard, "it differs", Map.of(), false, null));
 
@@ -97,7 +97,7 @@ class OlderEntriesTest {
     @Test
     void aHalfDoneUploadOfARunningJarRefusesAPatchOnlyWhereItAlreadyHas() {
         Command patch = new Command.Patch("v1", null, Map.of("a", "b"), null);
-        state.apply(new Change.JarChunk(JOB.jarSha256(), 0, 2));
+        state.replay(new ControlEntry.JarChunk(JOB.jarSha256(), 0, 2));
         assertThat(order(patch, true).succeeded()).isFalse();
 
         state.apply(new Change.Upgrade());

@@ -1,6 +1,6 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Disk;
@@ -25,7 +25,7 @@ final class ChunkShelf {
         this.folder = folder;
     }
 
-    void put(Change.JarChunk chunk, Bytes bytes) throws IOException {
+    void put(ControlEntry.JarChunk chunk, Bytes bytes) throws IOException {
         Path file = file(chunk.sha256(), chunk.index());
         // A snapshot may share the old file.
         Files.deleteIfExists(file);

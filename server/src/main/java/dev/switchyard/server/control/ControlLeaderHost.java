@@ -1,8 +1,8 @@
 package dev.switchyard.server.control;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
@@ -76,7 +76,7 @@ final class ControlLeaderHost {
         this.ledger = ledger;
         this.shelf = shelf;
         lost = new LostDecisions(replica);
-        leader = new ControlLeader(charter, state, clock, this::append, Loops.nowMs());
+        leader = new ControlLeader(charter, state, clock, this::append, lost::forbid, Loops.nowMs());
         post(this::wake);
         askWhile(leader::watchesLedger, ASK_LEDGER_EVERY_MS, () -> askSummary(LEDGER_WAIT_MS));
         askWhile(() -> state.config().livePlan() != null, ASK_TRAFFIC_EVERY_MS, this::askTraffic);
@@ -87,8 +87,8 @@ final class ControlLeaderHost {
     }
 
     /** Called with the lock held. */
-    void applied(Change change) {
-        leader.applied(change, Loops.nowMs());
+    void applied(ControlEntry entry) {
+        leader.applied(entry, Loops.nowMs());
         View view = view();
         release(poll -> view.isAheadOf(poll.has()));
     }
@@ -163,7 +163,7 @@ final class ControlLeaderHost {
 
     CompletableFuture<Bytes> putChunk(Bytes body) {
         Decoder in = Methods.open(body);
-        Change.JarChunk chunk = in.getJson(Change.JarChunk.class);
+        ControlEntry.JarChunk chunk = in.getJson(ControlEntry.JarChunk.class);
         return serve(reply -> replica.append(chunk.encode(in.getRest())).whenComplete((nothing, failure) -> {
             if (failure == null) {
                 reply.complete(Bytes.EMPTY);
@@ -175,7 +175,7 @@ final class ControlLeaderHost {
     }
 
     CompletableFuture<Bytes> getChunk(Bytes body) {
-        Change.JarChunk chunk = Methods.unpack(body, Change.JarChunk.class);
+        ControlEntry.JarChunk chunk = Methods.unpack(body, ControlEntry.JarChunk.class);
         return serve(reply -> {
             int count = state.jarChunks(chunk.sha256());
             if (count == 0) {
@@ -274,9 +274,6 @@ final class ControlLeaderHost {
     }
 
     private void append(Bytes entry, Runnable onDoubt) {
-        if (lost.forbid(entry)) {
-            return;
-        }
         replica.append(entry).whenComplete((nothing, failure) -> {
             if (failure != null) {
                 post(onDoubt);

@@ -1,6 +1,6 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.control.cluster.Charter;
@@ -72,15 +72,16 @@ final class ControlReplica implements ReplicatedMachine {
     @Override
     public synchronized void apply(long index, Bytes entry) {
         Decoder in = new Decoder(entry);
-        Change change = Change.read(in);
-        if (change instanceof Change.JarChunk chunk) {
+        ControlEntry read = ControlEntry.read(in);
+        if (read instanceof ControlEntry.JarChunk chunk) {
             onDisk(() -> shelf.put(chunk, in.getRest()));
         }
-        state.apply(change);
+        long beforeS = state.timeS();
+        state.replay(read);
         ControlLeaderHost leading = term;
         if (leading != null) {
-            leading.applied(change);
-        } else if (change instanceof Change.Tick) {
+            leading.applied(read);
+        } else if (state.timeS() > beforeS) {
             clock.sawTick(state.timeline().timeS(), Loops.nowMs());
         }
         untrimmedBytes += entry.length();

@@ -1,6 +1,6 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Tokens;
@@ -55,7 +55,7 @@ final class Jars {
             CompletableFuture<Bytes> sent = CompletableFuture.completedFuture(Bytes.EMPTY);
             for (int index = 0; index < count; index++) {
                 int from = index * Methods.CHUNK_BYTES;
-                Bytes header = Methods.pack(new Change.JarChunk(sha256, index, count));
+                Bytes header = Methods.pack(new ControlEntry.JarChunk(sha256, index, count));
                 Bytes chunk =
                         new Bytes(jar.array(), jar.offset() + from, Math.min(Methods.CHUNK_BYTES, jar.length() - from));
                 sent = sent.thenCompose(
@@ -101,7 +101,7 @@ final class Jars {
     }
 
     private CompletableFuture<Bytes> download(String sha256, int index, Encoder jar) {
-        Bytes request = Methods.pack(new Change.JarChunk(sha256, index, 0));
+        Bytes request = Methods.pack(new ControlEntry.JarChunk(sha256, index, 0));
         return caller.call(GroupId.CONTROL, Methods.GET_CHUNK, CHUNK_TIMEOUT, request)
                 .thenCompose(reply -> {
                     Decoder in = Methods.open(reply);

@@ -1,8 +1,6 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Change;
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
 import dev.switchyard.raft.Replica;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,15 +44,10 @@ final class LostDecisions {
         return certain;
     }
 
-    boolean forbid(Bytes entry) {
-        if (!suspected) {
-            return false;
-        }
-        Change change = Change.read(new Decoder(entry));
-        return !(change instanceof Change.Tick
-                || change instanceof Change.Barrier
-                || change instanceof Change.Joined
-                || change instanceof Change.Moves
-                || change instanceof Change.Born);
+    boolean forbid(Change change) {
+        return suspected
+                && !(change instanceof Change.Joined
+                        || change instanceof Change.Moves
+                        || change instanceof Change.Born);
     }
 }

@@ -2,6 +2,7 @@ package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.core.control.cluster.RosterPatch;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;

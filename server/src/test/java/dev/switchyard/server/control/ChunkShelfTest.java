@@ -3,7 +3,7 @@ package dev.switchyard.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Disk;
@@ -19,7 +19,7 @@ class ChunkShelfTest {
     void aChunkWithAFlippedBitIsNeitherServedNorPutInASnapshot(@TempDir Path root) throws IOException {
         ChunkShelf shelf = new ChunkShelf(root.resolve("chunks"));
         shelf.keepOnly(Set.of());
-        shelf.put(new Change.JarChunk("abc", 0, 1), Bytes.utf8("PK0"));
+        shelf.put(new ControlEntry.JarChunk("abc", 0, 1), Bytes.utf8("PK0"));
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         shelf.saveTo(snapshot);
         ChunkShelf restored = new ChunkShelf(Files.createDirectory(root.resolve("restored")));

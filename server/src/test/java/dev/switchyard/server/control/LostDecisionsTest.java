@@ -71,15 +71,15 @@ class LostDecisionsTest {
     }
 
     @Test
-    void timeGoesOnButNoPlanDoes() {
+    void replicasAreLookedAfterButNoPlanGoesOn() {
         LostDecisions lost = new LostDecisions(replica);
         View.Position own = new View.Position(3, 0, 0, 2);
         lost.compare(own, new View.Position(3, 9, 9, 2));
-        assertThat(lost.forbid(new Change.Finish(3).encode())).isFalse();
+        assertThat(lost.forbid(new Change.Finish(3))).isFalse();
 
         lost.compare(own, new View.Position(3, 0, 0, 3));
-        assertThat(lost.forbid(new Change.Finish(3).encode())).isTrue();
-        assertThat(lost.forbid(new Change.Tick(1).encode())).isFalse();
+        assertThat(lost.forbid(new Change.Finish(3))).isTrue();
+        assertThat(lost.forbid(new Change.Born(1))).isFalse();
     }
 
     private void pollFromANodeThatIsAhead() throws Exception {

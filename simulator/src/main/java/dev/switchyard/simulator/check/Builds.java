@@ -1,6 +1,5 @@
 package dev.switchyard.simulator.check;
 
-import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.Epoch;
@@ -49,7 +48,7 @@ final class Builds {
     }
 
     /** @param held whether the ledger holds the order's version just now */
-    void ordered(Change cause, long epoch, LedgerOrder order, boolean held) {
+    void ordered(boolean byHand, long epoch, LedgerOrder order, boolean held) {
         Recompute last = history.stream()
                 .filter(each -> each.order.version().equals(order.version()))
                 .reduce((older, newer) -> newer)
@@ -61,7 +60,7 @@ final class Builds {
             last.cutShort |= held;
         }
         if (order.kind() == LedgerOrder.Kind.HOLD) {
-            history.add(new Recompute(epoch, cause instanceof Change.Order, order));
+            history.add(new Recompute(epoch, byHand, order));
         }
         if (order.repairsOnly()) {
             return;
@@ -71,7 +70,7 @@ final class Builds {
         }
         switch (order.kind()) {
             case HOLD -> recomputes.put(order.version(), history.get(history.size() - 1));
-            case REPLACE -> {}
+            case REPLACE, DOUBT -> {}
             case RELEASE -> recomputes.remove(order.version());
             case WAIVE -> waived.put(order.version(), epoch);
             case FENCE -> fences.put(order.version(), order);

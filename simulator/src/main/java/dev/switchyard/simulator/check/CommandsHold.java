@@ -25,7 +25,7 @@ final class CommandsHold {
 
     /** Call it after each entry of control's that is not a tick. */
     void decided() {
-        for (TrailEntry entry : decisions.state().trail(Long.MAX_VALUE, 4)) {
+        for (TrailEntry entry : decisions.state().trail(Long.MAX_VALUE, Integer.MAX_VALUE)) {
             if (entry.revision() > seenRevision) {
                 seenRevision = entry.revision();
                 follow(entry);

@@ -1,6 +1,6 @@
 package dev.switchyard.simulator.check;
 
-import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.timeline.Epoch;
@@ -8,6 +8,7 @@ import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -27,9 +28,9 @@ public final class Decisions {
         builds.saw(state.config().versions());
     }
 
-    void read(Change change, Predicate<String> isHeld) {
-        state.apply(change);
-        if (change instanceof Change.Tick tick) {
+    void read(ControlEntry entry, Predicate<String> isHeld) {
+        state.replay(entry);
+        if (entry instanceof ControlEntry.Tick tick) {
             timeS = Math.max(timeS, tick.timeS());
         }
         List<Epoch> all = state.timeline().routing().epochs();
@@ -38,12 +39,19 @@ public final class Decisions {
             epochs.add(new Decided(epoch, timeS));
             if (epoch.order() != null) {
                 builds.ordered(
-                        change,
+                        isByHand(epoch),
                         epoch.number(),
                         epoch.order(),
                         isHeld.test(epoch.order().version()));
             }
         }
+    }
+
+    /** The trail puts automatic actors in brackets. */
+    private boolean isByHand(Epoch epoch) {
+        return state.trail(Long.MAX_VALUE, Integer.MAX_VALUE).stream()
+                .anyMatch(note -> Objects.equals(note.epoch(), epoch.number())
+                        && !note.actor().startsWith("("));
     }
 
     /** Control as of the last committed entry, which no real node can be sure to have. */

@@ -1,8 +1,8 @@
 package dev.switchyard.simulator.check;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Charter;
@@ -98,7 +98,7 @@ public final class Referee {
         if (group.isPartition()) {
             events.read(group.value(), entry, countOnce::logged);
         } else if (group.equals(GroupId.CONTROL)) {
-            decided(Change.read(new Decoder(entry)));
+            decided(ControlEntry.read(new Decoder(entry)));
         } else {
             noteHolds(group, entry);
             ledger(group).apply(entry);
@@ -124,10 +124,10 @@ public final class Referee {
         }
     }
 
-    private void decided(Change change) {
+    private void decided(ControlEntry entry) {
         long beforeS = decisions.state().timeline().timeS();
         decisions.read(
-                change, version -> ledger.reads().summary().sealing().holds().containsKey(version));
+                entry, version -> ledger.reads().summary().sealing().holds().containsKey(version));
         Births births = decisions.state().roster().births();
         if (births != null) {
             events.split(births.count());
@@ -135,7 +135,7 @@ public final class Referee {
         long timeS = decisions.state().timeline().timeS();
         Violation.unless(timeS >= beforeS, "log time went back from %d to %d", beforeS, timeS);
         Violation.unless(timeS * 1000 <= world.realMs(), "a wrong clock moved log time to %d", timeS);
-        if (!(change instanceof Change.Tick)) {
+        if (!(entry instanceof ControlEntry.Tick)) {
             commands.decided();
             adjustments.decided();
         }

@@ -1,6 +1,6 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Charter;
@@ -75,7 +75,7 @@ public final class Cluster {
     private void committed(GroupId group, Bytes entry) {
         observer.accept(group, entry);
         if (group.equals(GroupId.CONTROL)) {
-            decided.apply(Change.read(new Decoder(entry)));
+            decided.replay(ControlEntry.read(new Decoder(entry)));
             Births births = decided.roster().births();
             if (births != null) {
                 addLogs(births.count().logs(), decided.roster(), births.count().firstIndex() + 1);

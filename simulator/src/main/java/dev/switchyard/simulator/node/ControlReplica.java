@@ -3,7 +3,9 @@ package dev.switchyard.simulator.node;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.Decision;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.clock.ClockNews;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Hosts {@link ControlState} and {@link ControlLeader}. */
 public final class ControlReplica extends Replica<Bytes> {
     private static final long ASK_LEDGER_EVERY_MS = 1000;
-    private static final long SLOW_STEP_MS = 700;
+    private static final long SLOW_DECISION_MS = 700;
 
     private final Cluster cluster;
     private ControlState state;
@@ -56,12 +58,12 @@ public final class ControlReplica extends Replica<Bytes> {
 
     @Override
     protected void apply(long index, Bytes entry) {
-        Change change = Change.read(new Decoder(entry));
-        state.apply(change);
+        ControlEntry read = ControlEntry.read(new Decoder(entry));
+        state.replay(read);
         if (leader != null) {
-            leader.applied(change, world.nowMs());
+            leader.applied(read, world.nowMs());
             cluster.nodes.forEach(node -> node.updateFrom(machine, state));
-        } else if (change instanceof Change.Tick) {
+        } else if (read instanceof ControlEntry.Tick) {
             clock.sawTick(state.timeline().timeS(), world.nowMs());
         }
         if (world.chance(0.02)) {
@@ -72,7 +74,8 @@ public final class ControlReplica extends Replica<Bytes> {
     @Override
     protected void lead(Log appender) {
         appending = appender;
-        ControlLeader term = new ControlLeader(cluster.charter, state, clock, withSlowSteps(appender), world.nowMs());
+        ControlLeader term = new ControlLeader(
+                cluster.charter, state, clock, withSlowDecisions(appender), change -> false, world.nowMs());
         leader = term;
         poll(term);
         machine.every(ASK_LEDGER_EVERY_MS, () -> term.equals(leader), () -> {
@@ -82,14 +85,14 @@ public final class ControlReplica extends Replica<Bytes> {
         });
     }
 
-    /** In some terms a plan's steps are slow to reach the log, which gives a pause or a rollback time to pass them. */
-    private Log withSlowSteps(Log appender) {
+    /** In some terms a few decisions are slow to reach the log. Ticks pass them, and a plan's step waits behind a pause or a rollback. */
+    private Log withSlowDecisions(Log appender) {
         if (world.chance(0.3)) {
             return appender;
         }
         return (entry, onDoubt) -> {
-            if (Change.read(new Decoder(entry)) instanceof Change.Step) {
-                machine.after(SLOW_STEP_MS, () -> appender.append(entry, onDoubt));
+            if (ControlEntry.read(new Decoder(entry)) instanceof Decision && world.chance(0.3)) {
+                machine.after(SLOW_DECISION_MS, () -> appender.append(entry, onDoubt));
             } else {
                 appender.append(entry, onDoubt);
             }
@@ -101,7 +104,7 @@ public final class ControlReplica extends Replica<Bytes> {
         leader = null;
     }
 
-    public void store(Change.JarChunk chunk) {
+    public void store(ControlEntry.JarChunk chunk) {
         if (leader != null && appending != null) {
             appending.append(chunk.encode(), () -> {});
         }
@@ -111,12 +114,8 @@ public final class ControlReplica extends Replica<Bytes> {
         Settings settings = cluster.charter.settings();
         boolean possible = state.roster().births() == null
                 && 2 * state.timeline().routing().logs(settings) <= settings.partitions();
-        if (leader != null
-                && appending != null
-                && isLeading()
-                && possible
-                && state.timeline().timeS() > 0) {
-            appending.append(new Change.Split(state.roster().revision(), Map.of()).encode(), () -> {});
+        if (leader != null && isLeading() && possible && state.timeline().timeS() > 0) {
+            leader.propose(new Change.Split(state.roster().revision(), Map.of()));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.switchyard.core.control.leader;
 
-import dev.switchyard.core.Log;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
@@ -15,11 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Sees each command through the log, and answers it from the result of applying it. */
+/** Sees each command through the rules and the log, and answers it once its outcome is committed. */
 final class CommandDesk {
     private static final int MAX_OPEN = 256;
     /** By then no node that is in touch still runs the build from before a patch. */
@@ -28,8 +26,7 @@ final class CommandDesk {
     private final ControlState state;
     private final NodeReports census;
     private final BuildWatch builds;
-    private final Log log;
-    private final Function<Request, Change.Order> prepare;
+    private final Consumer<Request> propose;
     private final Predicate<String> isRecomputing;
     private final Map<String, Open> open = new LinkedHashMap<>();
 
@@ -54,14 +51,12 @@ final class CommandDesk {
             ControlState state,
             NodeReports census,
             BuildWatch builds,
-            Log log,
-            Function<Request, Change.Order> prepare,
+            Consumer<Request> propose,
             Predicate<String> isRecomputing) {
         this.state = state;
         this.census = census;
         this.builds = builds;
-        this.log = log;
-        this.prepare = prepare;
+        this.propose = propose;
         this.isRecomputing = isRecomputing;
     }
 
@@ -90,7 +85,7 @@ final class CommandDesk {
         command.revision = state.config.revision();
         command.sinceMs = nowMs;
         if (command.outcome == null) {
-            submit(command); // Another change came first, so it is prepared afresh.
+            submit(command); // Another change came first, or its decision was lost, so it is prepared afresh.
         } else {
             answerIfSettled(command, command.outcome, nowMs);
         }
@@ -115,7 +110,7 @@ final class CommandDesk {
         // Before the first tick there is no next boundary for an epoch to start at.
         command.inLog = state.timeS() > 0 && state.isUpgraded();
         if (command.inLog) {
-            log.append(prepare.apply(command.request).encode(), () -> command.inLog = false);
+            propose.accept(command.request);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.switchyard.core.control.leader;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Ramp;
@@ -41,13 +42,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What control does for one term as leader: it ticks, takes commands, drives the plan and places replicas.
  *
- * <p>One thread calls it, with a monotonic clock. Its host applies each committed change to the state and then calls
+ * <p>One thread calls it, with a monotonic clock. Its host replays each committed entry on the state and then calls
  * {@link #applied}, calls {@link #poll} when asked to, and passes on what nodes and the ledger say.
  */
 public final class ControlLeader {
@@ -65,7 +67,7 @@ public final class ControlLeader {
     private final Charter charter;
     private final ControlState state;
     private final ClusterClock clock;
-    private final Log log;
+    private final Decider decider;
     private final NodeReports census;
     private final LoadHistory history = new LoadHistory();
     private final BuildWatch builds;
@@ -73,7 +75,6 @@ public final class ControlLeader {
     private final RepairDriver repairs;
     private final RememberFitter fitter;
     private final CommandDesk desk;
-    private final Change.Barrier barrier;
     private final Map<String, Member> joining = new TreeMap<>();
     /** The nodes that have called from elsewhere, so that their seats' addresses are free. Two may have swapped. */
     private final Set<String> leftTheirSeats = new HashSet<>();
@@ -85,25 +86,25 @@ public final class ControlLeader {
     private long trafficAtMs;
     private long nowMs;
     private long tickedS;
-    private boolean pastBarrier;
     private long lookAtMs;
     private long balanceAtMs;
     private long balancedS;
     private long errandsEndMs;
 
-    public ControlLeader(Charter charter, ControlState state, ClusterClock clock, Log log, long nowMs) {
+    /** @param forbidden the changes that are dropped for now */
+    public ControlLeader(
+            Charter charter, ControlState state, ClusterClock clock, Log log, Predicate<Change> forbidden, long nowMs) {
         this.charter = charter;
         this.state = state;
         this.clock = clock;
-        this.log = log;
         this.nowMs = nowMs;
-        barrier = new Change.Barrier(nowMs);
+        decider = new Decider(state, log, forbidden, this::settled, nowMs);
         census = new NodeReports(nowMs);
         builds = new BuildWatch(state, census);
         driver = new PlanDriver(state, census);
         repairs = new RepairDriver(state, builds);
         fitter = new RememberFitter(state, census);
-        desk = new CommandDesk(state, census, builds, log, this::prepare, this::isRecomputing);
+        desk = new CommandDesk(state, census, builds, request -> propose(prepare(request)), this::isRecomputing);
         lookAtMs = balanceAtMs = errandsEndMs = nowMs;
     }
 
@@ -123,6 +124,10 @@ public final class ControlLeader {
             fitter.next(nowMs).ifPresent(this::propose);
             Optional<Change> planned = driver.next(recentLedger(), recentTraffic(), nowMs);
             repairs.next(recentLedger(), nowMs).or(() -> planned).ifPresent(this::propose);
+            if (state.hasUnusedJars()) {
+                propose(new Change.ForgetJars());
+            }
+            decider.look();
             desk.poll(nowMs);
         }
         if (nowMs >= balanceAtMs || state.timeS() > balancedS) {
@@ -133,8 +138,12 @@ public final class ControlLeader {
         return Math.min(nextTickMs, lookAtMs);
     }
 
-    public void applied(Change change, long nowMs) {
+    public void applied(ControlEntry entry, long nowMs) {
         this.nowMs = nowMs;
+        decider.applied(entry);
+    }
+
+    private void settled(Change change) {
         if (change instanceof Change.Order order) {
             if (order.request().command() instanceof Command.ConfirmTime confirmed && order.objection() == null) {
                 clock.confirm(confirmed.time(), nowMs);
@@ -142,8 +151,6 @@ public final class ControlLeader {
             desk.applied(order, nowMs);
         } else if (change instanceof Change.Fence) {
             desk.poll(nowMs);
-        } else if (change.equals(barrier)) {
-            pastBarrier = true;
         } else if (change instanceof Change.Moves) {
             orderMoves();
         }
@@ -271,9 +278,8 @@ public final class ControlLeader {
     }
 
     private long tick() {
-        if (state.timeS() == 0 && !pastBarrier) {
-            // The first tick may be any time at all, so make sure that the log holds no earlier one.
-            propose(barrier);
+        if (!decider.catchUp() && (state.timeS() == 0 || !state.isUpgraded())) {
+            // The first tick may be any time at all, so the log must hold no earlier one. No tick may pass the upgrade.
             return Long.MAX_VALUE;
         }
         Roster roster = state.roster;
@@ -300,7 +306,7 @@ public final class ControlLeader {
         long timeS = Math.floorDiv(timeMs, 1000);
         if (timeS > Math.max(tickedS, state.timeS())) {
             tickedS = timeS;
-            propose(new Change.Tick(timeS));
+            decider.tick(timeS);
         }
         return nowMs + 1000 - Math.floorMod(timeMs, 1000);
     }
@@ -419,8 +425,8 @@ public final class ControlLeader {
     }
 
     /** Whatever calls for one of these changes is still so at the next look, so a lost one needs no retry. */
-    private void propose(Change change) {
-        log.append(change.encode(), () -> {});
+    public void propose(Change change) {
+        decider.propose(change);
     }
 
     private @Nullable LedgerSummary recentLedger() {

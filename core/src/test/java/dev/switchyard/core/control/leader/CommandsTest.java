@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
@@ -177,13 +177,14 @@ class CommandsTest {
     @Test
     void aJarCanBeDeployedOnlyWhenWholeAndIsDroppedWhenUnused() {
         String jar = Tokens.hash("jar");
-        rig.state.apply(new Change.JarChunk(jar, 1, 2));
-        rig.state.apply(new Change.JarChunk(jar, 0, 2));
+        rig.state.replay(new ControlEntry.JarChunk(jar, 1, 2));
+        rig.state.replay(new ControlEntry.JarChunk(jar, 0, 2));
         assertThat(rig.refused(new Command.Deploy("v4", jar, Map.of()))).contains("upload");
-        rig.state.apply(new Change.JarChunk(jar, 1, 2));
-        rig.state.apply(new Change.JarChunk(Tokens.hash("other"), 0, 1));
+        rig.state.replay(new ControlEntry.JarChunk(jar, 1, 2));
+        rig.state.replay(new ControlEntry.JarChunk(Tokens.hash("other"), 0, 1));
         rig.done(new Command.Deploy("v4", jar, Map.of()));
-        rig.state.apply(new Change.Tick(rig.realS() + 7200));
+        rig.state.replay(new ControlEntry.Tick(rig.realS() + 7200));
+        rig.run(1);
         assertThat(rig.state.jars()).containsExactly(jar);
     }
 

@@ -2,8 +2,8 @@ package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.timeline.Timeline;
@@ -191,9 +191,9 @@ class LogTimeTest {
         rig.committing = false;
         restartAllAfter(60_000);
         assertThat(rig.uncommitted)
-                .map(entry -> Change.read(new Decoder(entry)))
+                .map(entry -> ControlEntry.read(new Decoder(entry)))
                 .isNotEmpty()
-                .noneMatch(Change.Tick.class::isInstance);
+                .noneMatch(ControlEntry.Tick.class::isInstance);
     }
 
     @Test
@@ -281,7 +281,12 @@ class LogTimeTest {
     private void electWithNoTime() {
         rig.clock = new ClusterClock();
         rig.leader = new ControlLeader(
-                rig.charter, rig.state, rig.clock, (entry, onDoubt) -> rig.uncommitted.add(entry), rig.nowMs);
+                rig.charter,
+                rig.state,
+                rig.clock,
+                (entry, onDoubt) -> rig.uncommitted.add(entry),
+                change -> false,
+                rig.nowMs);
         rig.run(2);
     }
 
@@ -327,8 +332,8 @@ class LogTimeTest {
 
     @Test
     void aTickThatComesOutOfOrderIsVoid() {
-        rig.state.apply(new Change.Tick(rig.realS() + 5));
-        rig.state.apply(new Change.Tick(rig.realS() + 3));
+        rig.state.replay(new ControlEntry.Tick(rig.realS() + 5));
+        rig.state.replay(new ControlEntry.Tick(rig.realS() + 3));
         assertThat(rig.state.timeS()).isEqualTo(rig.realS() + 5);
     }
 

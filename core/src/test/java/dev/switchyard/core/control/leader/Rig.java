@@ -3,9 +3,9 @@ package dev.switchyard.core.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Recomputes;
@@ -178,9 +178,9 @@ final class Rig {
 
     void commit() {
         while (committing && !uncommitted.isEmpty()) {
-            Change change = Change.read(new Decoder(uncommitted.remove()));
-            state.apply(change);
-            leader.applied(change, nowMs);
+            ControlEntry entry = ControlEntry.read(new Decoder(uncommitted.remove()));
+            state.replay(entry);
+            leader.applied(entry, nowMs);
         }
     }
 
@@ -237,7 +237,8 @@ final class Rig {
     }
 
     private ControlLeader elect() {
-        return new ControlLeader(charter, state, clock, (entry, onDoubt) -> uncommitted.add(entry), nowMs);
+        return new ControlLeader(
+                charter, state, clock, (entry, onDoubt) -> uncommitted.add(entry), change -> false, nowMs);
     }
 
     private void heartbeats() {

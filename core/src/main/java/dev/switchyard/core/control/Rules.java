@@ -1,0 +1,181 @@
+package dev.switchyard.core.control;
+
+import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.core.timeline.Timeline;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Hands each {@link Change} to its rule. The leader runs them on a draft of the state and logs the difference, so a rule may
+ * change from one release to the next. Only an {@link OldRequest} is still replayed through them.
+ */
+final class Rules {
+    private static final long UNUSED_JAR_S = 3600;
+
+    private final ControlState state;
+
+    Rules(ControlState state) {
+        this.state = state;
+    }
+
+    /** Never throws. A change that fails changes only the trail. */
+    void apply(Change change) {
+        Runnable undo = undoer();
+        try {
+            follow(change);
+        } catch (RuntimeException failure) {
+            undo.run();
+            String why = failure instanceof Refusal refusal ? refusal.reason() : failure.toString();
+            if (change instanceof Change.Order order) {
+                state.remember(order.request().id(), Outcome.refused("control failed, and changed nothing: " + why));
+            }
+            String detail = change.getClass().getSimpleName() + ": " + why;
+            // A leader proposes an automatic change again for as long as it is called for.
+            if (state.trail.isEmpty()
+                    || !state.trail.get(state.trail.size() - 1).detail().equals(detail)) {
+                state.note("(cluster)", ControlState.VOID, detail, null);
+            }
+        }
+    }
+
+    /** What puts back all that rules can change. */
+    private Runnable undoer() {
+        Timeline oldTimeline = state.timeline;
+        Config oldConfig = state.config;
+        Roster oldRoster = state.roster;
+        long oldLogTrimmedS = state.logTrimmedS;
+        List<String> oldUnfenced = state.unfenced;
+        int notes = state.trail.size();
+        return () -> {
+            state.timeline = oldTimeline;
+            state.config = oldConfig;
+            state.roster = oldRoster;
+            state.logTrimmedS = oldLogTrimmedS;
+            state.unfenced = oldUnfenced;
+            state.trail.subList(notes, state.trail.size()).clear();
+        };
+    }
+
+    private void follow(Change change) {
+        if (change instanceof Change.Tick tick) {
+            state.timeline = state.timeline.withTick(tick.timeS());
+            unusedJars().forEach(state.jars::remove);
+        } else if (change instanceof Change.Upgrade && !state.upgraded) {
+            state.upgraded = true;
+            new UpgradeRules(state, "(cluster)").upgrade();
+        } else if (change instanceof Change.FitRemember fit) {
+            new ClusterRules(state, "(cluster)").fitRemember(fit.keepableS());
+        } else if (change instanceof Change.Order order) {
+            obey(order);
+        } else if (change instanceof Change.Step step && step.revision() == state.config.revision()) {
+            new RampRules(state, "(plan)").step(step);
+        } else if (change instanceof Change.Finish finish && finish.revision() == state.config.revision()) {
+            new RampRules(state, "(plan)").finish();
+        } else if (change instanceof Change.Abort abort && abort.revision() == state.config.revision()) {
+            new RampRules(state, ControlState.GUARD).rollback(abort.reason());
+        } else if (change instanceof Change.Repair repair && repair.revision() == state.config.revision()) {
+            new RecomputeRules(state, ControlState.GUARD).repair(repair);
+        } else if (change instanceof Change.Replace replace && replace.revision() == state.config.revision()) {
+            new RecomputeRules(state, "(cluster)").replace(replace);
+        } else if (change instanceof Change.Loaded loaded) {
+            new VersionRules(state, "(cluster)").loaded(loaded);
+        } else if (change instanceof Change.Fence fence) {
+            new RecomputeRules(state, "(cluster)").fence(fence.version(), fence.build());
+        } else if (change instanceof Change.LateUse use) {
+            new VersionRules(state, "(cluster)").usedLate(use);
+        } else if (change instanceof Change.Joined joined) {
+            new ClusterRules(state, "(cluster)").join(joined.members());
+        } else if (change instanceof Change.Moves moves && moves.rosterRevision() == state.roster.revision()) {
+            new ClusterRules(state, "(cluster)").move(moves);
+        } else if (change instanceof Change.Split split && split.rosterRevision() == state.roster.revision()) {
+            new ClusterRules(state, "(cluster)").split(split);
+        } else if (change instanceof Change.Born born && born.rosterRevision() == state.roster.revision()) {
+            state.roster = state.roster.withoutBirths();
+        } else if (change instanceof Change.ForgetJars) {
+            unusedJars().forEach(state.jars::remove);
+        }
+    }
+
+    private void obey(Change.Order order) {
+        Request request = order.request();
+        if (order.revision() != state.config.revision() || state.answers.containsKey(request.id())) {
+            return;
+        }
+        if (state.upgraded && isRevoked(request.actor())) {
+            state.remember(request.id(), Outcome.refused("the token " + request.actor() + " has been revoked"));
+            return;
+        }
+        if (state.precedence.isOvertaken(request, state.config.ramp())) {
+            state.remember(request.id(), Outcome.refused(Precedence.OVERTAKEN));
+            return;
+        }
+        Runnable undo = undoer();
+        Outcome outcome;
+        try {
+            outcome = decide(order, request.command(), request.actor());
+        } catch (Refusal refusal) {
+            undo.run();
+            outcome = Outcome.refused(refusal.reason());
+        }
+        state.remember(request.id(), outcome);
+        // One that finds nothing to stop must hold too, against a first step that is still on its way.
+        boolean holds = outcome.succeeded()
+                || (order.refusalHolds()
+                        ? Precedence.stopsRamp(request.command())
+                        : request.command() instanceof Command.Rollback && state.config.ramp() == null);
+        if (state.upgraded && Precedence.subject(request.command()) != null && holds) {
+            state.config = state.config.revision() == order.revision() ? state.config.revised() : state.config;
+            state.precedence = state.precedence.after(request.command(), state.config.revision());
+        }
+    }
+
+    /** The node that took the command may not have heard yet. */
+    private boolean isRevoked(String token) {
+        return state.config.tokens().values().stream()
+                        .noneMatch(grant -> grant.name().equals(token))
+                && state.noted("token_revoke", token);
+    }
+
+    private Outcome decide(Change.Order order, Command command, String actor) {
+        VersionRules versions = new VersionRules(state, actor);
+        RampRules ramps = new RampRules(state, actor);
+        RecomputeRules recomputes = new RecomputeRules(state, actor);
+        if (command instanceof Command.Deploy deploy) {
+            return versions.deploy(deploy);
+        } else if (command instanceof Command.Patch patch) {
+            return patch.recompute()
+                    ? recomputes.patch(patch, order)
+                    : new CopiedRowsRules(state, actor).patch(patch, order);
+        } else if (command instanceof Command.Retire retire) {
+            return versions.retire(retire.version(), order.objection());
+        } else if (command instanceof Command.KeepBuild keep) {
+            return versions.keep(keep.version(), keep.build());
+        } else if (command instanceof Command.RampSet set) {
+            return ramps.set(set, order.buckets(), order.objection());
+        } else if (command instanceof Command.RampStart start) {
+            return ramps.start(start, order.guards(), order.byMember());
+        } else if (command instanceof Command.Pause) {
+            return ramps.pause();
+        } else if (command instanceof Command.Resume) {
+            return ramps.resume();
+        } else if (command instanceof Command.Rollback rollback) {
+            String last = ramps.lastRamp().candidate();
+            Refusal.unless(
+                    rollback.candidate() == null || last.equals(rollback.candidate()),
+                    "the last ramp is now that of " + last + ", so nothing was rolled back");
+            return rollback.recompute() ? recomputes.rollback(order) : ramps.rollback("rolled back by " + actor);
+        } else if (command instanceof Command.Waive waive) {
+            return recomputes.waive(waive.version(), order);
+        } else if (command instanceof Command.SetRetention) {
+            state.logTrimmedS = state.logKeptAfterS();
+        }
+        return new ClusterRules(state, actor).decide(command, order.objection());
+    }
+
+    List<String> unusedJars() {
+        return state.jars.entrySet().stream()
+                .filter(jar -> state.timeS() - jar.getValue().touchedS() > UNUSED_JAR_S && !state.inUse(jar.getKey()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+}
