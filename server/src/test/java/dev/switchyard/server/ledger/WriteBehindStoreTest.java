@@ -9,10 +9,12 @@ import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.raft.DiskRoom;
 import dev.switchyard.storage.RocksSealedStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +54,29 @@ class WriteBehindStoreTest {
             assertThat(restored.header(BEFORE)).isNotNull();
             assertThat(restored.header(AFTER)).isNull();
             assertThat(restored.adjustments().get(KEY).copy()).asString().isEqualTo("before");
+        }
+    }
+
+    /** A failure of any other kind would end the process, and so the build. */
+    @Test
+    void afterAFlushHasMetAFullDiskItAsksToBeOpenedAgainAndCanBe() throws IOException {
+        Path live = root.resolve("live");
+        Path next = Files.createDirectory(root.resolve("next"));
+        try (var store = new WriteBehindStore(RocksSealedStore.open(live, null))) {
+            for (int table = 1; table < 100; table++) {
+                Files.createSymbolicLink(
+                        live.resolve(String.format(Locale.ROOT, "db/%06d.sst", table)), Path.of("/dev/full"));
+            }
+            store.seal(BEFORE, 1, Bytes.utf8("before"), RunSet.NONE, () -> {});
+            store.snapshotLater(history -> history.accept(next));
+            CompletableFuture<Throwable> failure = new CompletableFuture<>();
+            store.snapshotLater(history -> failure.complete(catchThrowable(store::requireSound)));
+
+            assertThat(failure.join()).matches(DiskRoom::ranOut);
+            assertThat(next).isEmptyDirectory();
+        }
+        try (RocksSealedStore again = RocksSealedStore.open(live, null)) {
+            again.snapshotTo(next);
         }
     }
 
