@@ -83,7 +83,9 @@ class FullDiskTest {
         hosts.append(1, 100);
 
         await("the node ends", () -> !hosts.fatal.isEmpty());
-        assertThat(hosts.fatal.get(0)).hasCauseInstanceOf(SyncFailedException.class);
+        assertThat(hosts.fatal.get(0))
+                .hasMessageEndingWith("cannot be written")
+                .hasCauseInstanceOf(SyncFailedException.class);
         hosts.stop(full);
         hosts.fatal.clear();
     }
