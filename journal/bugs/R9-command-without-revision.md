@@ -8,6 +8,7 @@
 
 **Fix.** `POST /v1/commands` answers 428 without `?revision=`. `rollback` and `pause` are exempt: they must work from one line of curl in an incident, and one that lands late
 only keeps traffic off a candidate. The node still dates those by their arrival.
+`/v1/restate` and its `abandon` had the same hole, and answer 428 without `log_time`.
 
 **Other options.** A warning in the reply reaches nobody, since the sender of a held-up request has gone. `If-Match` is the usual header for 428, but the revision is no entity tag of
 `/v1/commands`, and the parameter already existed.

@@ -95,7 +95,11 @@ class RestateTest {
     @Order(2)
     void restatingThroughEveryNodeWhileABackfillArrivesCountsEachEventOnce() throws Exception {
         Window large = Window.containing(10, Instant.now().getEpochSecond() - 3600);
-        String path = "/v1/restate?from=" + start(large) + "&to=" + end(large) + "&with=bad";
+        String undated = "/v1/restate?from=" + start(large) + "&to=" + end(large) + "&with=bad";
+        assertThatThrownBy(() -> CLUSTER.api().post(undated, Map.of(), JsonNode.class))
+                .isInstanceOfSatisfying(
+                        ApiException.class, e -> assertThat(e.status()).isEqualTo(428));
+        String path = undated + "&log_time=" + CLUSTER.status().logTime();
         ExecutorService threads = Executors.newCachedThreadPool();
         AtomicBoolean arriving = new AtomicBoolean(true);
         Future<Integer> sent = threads.submit(() -> {

@@ -128,13 +128,17 @@ public final class RestateRoute implements AutoCloseable {
                 .exceptionallyCompose(RestateRoute::explained);
     }
 
-    /** Never 0, which means undated. */
+    /** Never 0, which means undated. A dry run can undo nothing, so it need not say when it was sent. */
     private long sentS(Request request) {
-        return Math.max(
-                1,
-                request.optional("log_time") == null
-                        ? seenLogTimeS.getAsLong()
-                        : request.time("log_time").getEpochSecond());
+        if (request.optional("log_time") != null) {
+            return Math.max(1, request.time("log_time").getEpochSecond());
+        }
+        if (request.flag("dry_run")) {
+            return Math.max(1, seenLogTimeS.getAsLong());
+        }
+        throw new Problem(
+                428,
+                "add log_time= with the `log_time` from /v1/status, so that this call cannot undo a later one if it is held up on its way");
     }
 
     private CompletableFuture<Response> post(Request request) {
