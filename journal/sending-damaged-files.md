@@ -25,3 +25,5 @@ A pipe's event waits for its line feed.
 **What no reader can tell.** Among lines, a line that is a valid event is sent. If damage leaves such a line, by a changed digit or by a line feed and a brace together, it counts as it reads.
 
 **Tests.** `EventFileTest`, `DamagedEventsTest`.
+
+**Speed.** Two million events of 217 bytes, into three local nodes on a busy machine, one run each: as lines 5.6 s, where 0.4 took 5.8; as an array 8.5 s, where 0.4 took 5.4. The array is parsed twice, and nobody has tried to speed that up.
