@@ -14,6 +14,9 @@ decision into the entry as `keepsBuild`. Entries of release 0.4 lack that field,
 **Wrong guess.** That a fence always means a patch. The upgrade from 0.3 fences every build that was ever patched, so a guard of 0.3 needs the trail's word as well.
 A field in `JobVersion` was the other way, but a snapshot of 0.4 could not have filled it.
 
+**Others of the kind.** A job's late addition was known by words in its error, which can quote a sender's data. It is now a field of the report. Its span began at a line of the trail, and now comes from the timeline.
+Three other causes are known by how an error begins, which a job's own never does.
+
 **Cost.** A repair can wait for as long as a build may load. The windows that differ do not seal meanwhile.
 
 **Test.** `RecomputeRulesTest.aRefusedPatchDoesNotKeepAnOldGuardFromReplacingTheBadBuild`, and the two after it.

@@ -1,8 +1,8 @@
 package dev.switchyard.core.worker;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.timeline.Lane;
-import dev.switchyard.job.internal.JobCall;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +24,28 @@ public record WorkerReport(
         int crashes,
         List<Stuck> stuck,
         double busyShare) {
-    /** An event on which the job throws, hangs or runs out of memory. Its names are empty if no event is known. */
+    /**
+     * An event on which the job throws, hangs or runs out of memory. Its names are empty if no event is known.
+     *
+     * @param spoilsCommits whether earlier commits may lack additions, so that going on from the last one is not enough.
+     *     The error cannot say so, since it may quote a sender's data.
+     */
     public record Stuck(
-            int partition, String tenant, String meter, String source, String id, Instant time, String error) {
+            int partition,
+            String tenant,
+            String meter,
+            String source,
+            String id,
+            Instant time,
+            String error,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean spoilsCommits) {
         public static final String IN_BACKFILL = "in a backfill: ";
         public static final String NO_SCRATCH = "its node cannot keep rows in ";
         public static final String NO_PROCESS = "its node cannot start a worker: ";
+
+        public Stuck(int partition, String tenant, String meter, String source, String id, Instant time, String error) {
+            this(partition, tenant, meter, source, id, time, error, false);
+        }
 
         /** For the event at which a reader stands. */
         public static Stuck on(int partition, BlockReader event, String error) {
@@ -45,9 +61,8 @@ public record WorkerReport(
             return !id.isEmpty();
         }
 
-        /** Whether earlier commits may lack additions, so that going on from the last one is not enough. */
-        public boolean spoilsCommits() {
-            return error.contains(JobCall.LATE_USE);
+        public Stuck asLateUse() {
+            return new Stuck(partition, tenant, meter, source, id, time, error, true);
         }
 
         /** Whether the node failed, and not the job. */

@@ -37,7 +37,8 @@ final class LateUses {
     }
 
     WorkerReport.@Nullable Stuck of(Build build) {
-        return byBuild.get(build.id());
+        WorkerReport.Stuck use = byBuild.get(build.id());
+        return use == null ? null : use.asLateUse();
     }
 
     /** Control's word replaces this node's own, since it names the windows. */

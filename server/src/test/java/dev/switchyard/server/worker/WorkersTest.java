@@ -47,7 +47,8 @@ class WorkersTest {
             workers.start(link, () -> true, () -> {});
             WorkerProcess running = next(workers, OWNER, null);
 
-            WorkerReport.Stuck late = WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, "too late");
+            WorkerReport.Stuck late = WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, "too late")
+                    .asLateUse();
             lateUses = Map.of(build.id(), late);
 
             running.ended().toCompletableFuture().get(30, TimeUnit.SECONDS);

@@ -17,11 +17,23 @@ class LateUseTest {
     private final Rig rig = new Rig();
 
     @Test
+    void anErrorThatOnlyQuotesThoseWordsIsNoLateUse() {
+        String error = "NumberFormatException: For input string: " + JobCall.LATE_USE;
+        var stuck = List.of(new WorkerReport.Stuck(0, "t", "m", "s", "e7", Instant.EPOCH, error));
+        rig.worker = (node, ok) -> new WorkerReport(ok.lane(), ok.build(), true, null, 0, stuck, 0);
+
+        rig.run(5);
+
+        assertThat(rig.state.config().lateUses()).isEmpty();
+    }
+
+    @Test
     void whatOneNodeSawOutlastsItAndNamesTheWindowsAlsoAfterAPatch() {
         rig.run(100);
         rig.deployed("v2").run(100);
         Build bad = rig.state.config().builds().get("v2");
-        var late = List.of(WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, JobCall.LATE_USE));
+        var late = List.of(WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, JobCall.LATE_USE)
+                .asLateUse());
         rig.worker = (node, ok) -> node.equals("n1") && ok.build().equals(bad.id())
                 ? new WorkerReport(ok.lane(), ok.build(), false, null, 0, late, 0)
                 : ok;
@@ -35,7 +47,6 @@ class LateUseTest {
                 .extracting(LedgerOrder::kind, LedgerOrder::build, LedgerOrder::replayAfterS)
                 .containsExactly(LedgerOrder.Kind.DOUBT, bad.id(), 0L);
         assertThat(rig.state.config().lateUses()).containsOnlyKeys(bad.id()).allSatisfy((build, stuck) -> {
-            assertThat(stuck.spoilsCommits()).isTrue();
             assertThat(stuck.error()).startsWith(windows).contains("older ones that it backfilled");
         });
         rig.done(new Command.Patch("v2", null, Map.of("fixed", "yes"), null));
