@@ -1,5 +1,7 @@
 # Changing control's rules
 
+This describes release 0.4. Since then [control logs results](control-logs-results.md), and it holds only for older entries.
+
 Control's log is replayed, so a new refusal must not refuse what an old entry already did. Replicas take snapshots at different places,
 and would then disagree.
 

@@ -52,8 +52,17 @@ Control's entries, snapshot, calls and epochs were JSON already. Protobuf would 
 Before that was switched on, the properties of all records in the builds of 0.1 to 0.4 were compared by reflection. No stored record had lost a field. But Jackson writes a field for each `isX()` method and then does
 not know it, and 0.4 stored `of_the_machine` in that way with each late use. So the strict reader passes over what the writer's getters add.
 
+## Two real builds
+
+`system-tests/upgrade/run` patches a copy of the source into a next release, with a kind of control entry, a field of the heartbeat and a format of control's snapshot behind version 2. Under load and in a guarded ramp, three nodes
+go forward, back and forward again, six of the nine times by a kill, and the cluster finalizes. In the first whole run all 122,950 events of its HTTP sender counted once, the Java clients of both releases found their totals exact, and the longest
+wait for an ack was 0.5 s, on a busy machine. With `--ungated` the first upgraded node never joins, since the old leader cannot read its heartbeat. It did not say so, and now does.
+
+An epoch that only raises the version also made a restore doubt the large window around it, as if its build had changed. `RestoreTest` has that case.
+
 ## What is left
 
+- The second build has no rule of the decoder, and the run is not part of `chaos`. It does not hold acks or windows to a limit.
 - A new cluster starts at version 1. The first release that has a version 2 should put the founding version into the charter, since `ControlState.founding` must give the same state in every release.
 - Events are also decoded in `send` and the Kafka source, which do not learn the active version. A gate in the decoder needs it in the hello's answer.
 - A few messages of `raft` and replies of the ledger are read with the lenient `Json.decode`. None of them is copied into a log.

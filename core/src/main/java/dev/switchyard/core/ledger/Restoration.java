@@ -233,7 +233,7 @@ final class Restoration {
     /** Whether the epoch began inside the window, or later replaced its rows before it had sealed. */
     private boolean changes(Epoch epoch, Window window, Routing routing) {
         if (epoch.effectiveFromS() < window.endS()) {
-            return epoch.effectiveFromS() > window.startS() && !routing.closesOrOpens(epoch);
+            return epoch.effectiveFromS() > window.startS() && !routing.leavesJobsAlone(epoch);
         }
         LedgerOrder order = epoch.order();
         return order != null

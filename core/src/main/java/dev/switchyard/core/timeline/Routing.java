@@ -34,10 +34,11 @@ public record Routing(List<Epoch> epochs) {
         return !epochs.isEmpty() && newest().closed();
     }
 
-    /** Whether that one of its epochs does nothing but close the logs or open them again. */
-    public boolean closesOrOpens(Epoch epoch) {
+    /** Whether that one of its epochs does nothing but close the logs, open them again or raise the cluster version. */
+    public boolean leavesJobsAlone(Epoch epoch) {
         int index = Math.toIntExact(epoch.number() - epochs.get(0).number());
-        return index > 0 && epochs.get(index - 1).closed() != epoch.closed();
+        Epoch before = epochs.get(Math.max(0, index - 1));
+        return before.closed() != epoch.closed() || before.clusterVersion() != epoch.clusterVersion();
     }
 
     /** How many logs there are as of its newest epoch. */

@@ -177,7 +177,9 @@ final class Poller implements AutoCloseable {
             leader = null;
             pulseIn(PULSE_MS / 2);
         }
-        if (failure.kind() == RpcException.Kind.DENIED && !Objects.equals(objection, failure.getMessage())) {
+        // A leader that cannot read the heartbeat fails, and nothing else would say so.
+        boolean turnedAway = failure.kind() == RpcException.Kind.DENIED || failure.kind() == RpcException.Kind.FAILED;
+        if (turnedAway && !Objects.equals(objection, failure.getMessage())) {
             objection = failure.getMessage();
             LOG.warn("{} does not let this node join: {}", address, objection);
         }

@@ -429,6 +429,16 @@ class RestoreTest {
     }
 
     @Test
+    void finalizingAnUpgradeAddsNoEventsToTheLargeWindowThatWasOpen() throws IOException {
+        Ledger old = new Ledger(SETTINGS, false, "v1", HOUR_S);
+        old.count(MINUTE);
+        old.timeline = old.timeline.withClusterVersion(2, SETTINGS);
+        old.runUntil(SETTINGS.sealsAtS(HOUR));
+
+        assertThat(inheritedThroughS(old, true)).isEqualTo(MINUTE.endS() - 1);
+    }
+
+    @Test
     void closingTheClusterAddsNoEventsToTheLargeWindowThatWasOpen() throws IOException {
         Ledger old = new Ledger(SETTINGS, false, "v1", HOUR_S);
         old.count(MINUTE);
