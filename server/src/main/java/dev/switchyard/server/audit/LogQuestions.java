@@ -1,5 +1,6 @@
 package dev.switchyard.server.audit;
 
+import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -53,11 +54,14 @@ public final class LogQuestions {
                 });
     }
 
+    /** A log that has split off can take backfills before the ledger hears of it, and is then not asked. Its parent says so. */
     private static CompletableFuture<Bytes> recorded(Decoder in, LedLogs logs) {
         int log = in.getInt();
+        int count = in.getInt();
+        OptionalInt bucket = in.hasMore() ? OptionalInt.of(in.getInt()) : OptionalInt.empty();
         requireLeading(logs, log);
-        return logs.hasRecorded(
-                        log, in.hasMore() ? OptionalInt.of(in.getInt()) : OptionalInt.empty(), BackfillBacklog.PATIENCE)
+        return logs.hasRecorded(log, bucket, BackfillBacklog.PATIENCE)
+                .thenCombine(logs.due(log, count), (recorded, due) -> recorded && due.dueS() != LogDue.UNKNOWN)
                 .thenApply(recorded -> new Encoder().putBoolean(recorded).bytes());
     }
 

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Asks logs' leaders whether every event that was answered {@code adjusted} is in the adjustments, as an invoice needs. */
 public final class BackfillBacklog {
-    /** A log's number and perhaps a bucket, answered by whether the ledger has all their backfills. */
+    /** A log's number, the count of logs and perhaps a bucket, answered by whether the ledger has all their backfills. */
     public static final int METHOD = 86;
 
     /** How long a log's leader waits for that. */
@@ -32,7 +32,8 @@ public final class BackfillBacklog {
     public CompletableFuture<Integer> logsBehind() {
         return adjustments
                 .cut()
-                .thenCompose(cut -> behind(IntStream.range(0, cut.cursors().size()), Bytes.EMPTY));
+                .thenCompose(cut -> behind(
+                        IntStream.range(0, cut.cursors().size()), cut.cursors().size(), Bytes.EMPTY));
     }
 
     /** Of those that can hold the tenant's events. */
@@ -41,6 +42,7 @@ public final class BackfillBacklog {
                 .cut()
                 .thenCompose(cut -> behind(
                         logsOf(tenant, settings.partitioner(), cut.cursors().size()),
+                        cut.cursors().size(),
                         new Encoder().putVarint(Partitioner.bucket(tenant)).bytes()));
     }
 
@@ -53,12 +55,16 @@ public final class BackfillBacklog {
                 .distinct();
     }
 
-    private CompletableFuture<Integer> behind(IntStream logs, Bytes bucket) {
+    private CompletableFuture<Integer> behind(IntStream logs, int count, Bytes bucket) {
         return logs.mapToObj(log -> caller.call(
                                 GroupId.partition(log),
                                 METHOD,
                                 PATIENCE.multipliedBy(3),
-                                new Encoder().putVarint(log).putRaw(bucket).bytes())
+                                new Encoder()
+                                        .putVarint(log)
+                                        .putVarint(count)
+                                        .putRaw(bucket)
+                                        .bytes())
                         .thenApply(reply -> new Decoder(reply).getBoolean() ? 0 : 1))
                 .reduce(CompletableFuture.completedFuture(0), (some, more) -> some.thenCombine(more, Integer::sum));
     }
