@@ -7,7 +7,7 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>switchyard-simulator</artifactId>
-  <description>Seeded simulation of the core.</description>
+  <description>Seeded simulation of the core, and of a node's code for invoices and backups.</description>
   <properties>
     <!-- As in the script `simulate`. Seeds make short-lived garbage, and nothing here minds a pause. -->
     <argLine>-XX:+UseParallelGC</argLine>
@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>dev.switchyard</groupId>
-      <artifactId>switchyard-storage</artifactId>
+      <artifactId>switchyard-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

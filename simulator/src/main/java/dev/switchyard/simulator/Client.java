@@ -21,13 +21,16 @@ import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Referee;
 import dev.switchyard.simulator.check.Usage;
+import dev.switchyard.simulator.node.ApiCall;
 import dev.switchyard.simulator.node.Cluster;
 import dev.switchyard.simulator.node.ControlReplica;
 import dev.switchyard.simulator.node.LedgerReplica;
+import dev.switchyard.simulator.node.Node;
 import dev.switchyard.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes a client's calls over the simulated network, and shows each reply to the referee. */
 final class Client {
     private static final long RETRY_MS = 300;
+    private static final long API_PATIENCE_MS = 12_000;
 
     final Machine machine;
 
@@ -202,5 +206,23 @@ final class Client {
                         Offer.NOTHING, reads -> reads.owners(window).isPresent(), reads -> reads.owners(window)),
                 referee.ownersRead(window),
                 () -> {});
+    }
+
+    /** Tries once, at any node. */
+    void call(ApiCall call, Consumer<ApiCall.Reply> answered) {
+        Node node = cluster.world.oneOf(cluster.nodes);
+        machine.call(
+                node.machine,
+                node.machine.isUp() ? API_PATIENCE_MS : RETRY_MS,
+                reply -> node.handle(call, reply),
+                answered,
+                () -> answered.accept(ApiCall.Reply.NONE));
+    }
+
+    /** Likewise, in a script. */
+    ApiCall.Reply await(ApiCall call) {
+        CompletableFuture<ApiCall.Reply> reply = new CompletableFuture<>();
+        call(call, reply::complete);
+        return cluster.world.scripts.await(reply);
     }
 }

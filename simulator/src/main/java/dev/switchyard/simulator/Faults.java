@@ -17,6 +17,7 @@ final class Faults {
     private final Cluster cluster;
     private final ClockFaults clocks;
     private final List<Runnable> kinds = new ArrayList<>();
+    private boolean healed;
 
     Faults(Simulation simulation) {
         cluster = simulation.cluster;
@@ -49,12 +50,16 @@ final class Faults {
         world.weather = Weather.random(world);
         world.note(world.weather.toString());
         int gapMs = world.oneOf(List.of(900, 2300, 6100)) / (1 + cluster.nodes.size() / 50);
-        timer.every(gapMs, wanted, () -> world.oneOf(kinds).run());
+        timer.every(
+                gapMs,
+                () -> !healed && wanted.getAsBoolean(),
+                () -> world.oneOf(kinds).run());
     }
 
     /** Leaves every machine up and well, with a right clock. */
     void heal() {
         world.note("healing");
+        healed = true;
         world.weather = Weather.CALM;
         clocks.heal();
         for (Node node : cluster.nodes) {

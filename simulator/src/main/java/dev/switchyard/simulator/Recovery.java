@@ -1,9 +1,13 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.core.adjustment.Restaters;
+import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Referee;
 import dev.switchyard.simulator.check.Violation;
 import dev.switchyard.simulator.node.Cluster;
@@ -13,18 +17,20 @@ import dev.switchyard.simulator.world.World;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The liveness phase: once the faults end, every call is answered, every window seals, and the replicas agree. */
 final class Recovery {
-    private static final long LIMIT_MS = 120_000;
+    private static final long HOUR_S = 3600;
+    private static final int INVOICES = 40;
 
     private final Simulation simulation;
     private final World world;
     private final Referee referee;
     private final Set<String> patched = new HashSet<>();
+    private boolean isAsking;
 
     Recovery(Simulation simulation) {
         this.simulation = simulation;
@@ -33,22 +39,61 @@ final class Recovery {
     }
 
     void demand() {
-        await("log time to follow real time", () -> world.realMs() / 1000 - referee.decisions.timeS() <= 1);
-        await("every call to be answered", () -> simulation.client.unanswered() == 0);
-        await(
+        simulation.await("log time to follow real time", () -> world.realMs() / 1000 - referee.decisions.timeS() <= 1);
+        simulation.await("every call to be answered", () -> simulation.client.unanswered() == 0);
+        simulation.await("the restore", () -> referee.ledger().reads().history().isPresent());
+        simulation.await(
                 "builds to load",
                 () -> versions()
                         .allMatch(version -> version.trial() == null && version.stage() != JobVersion.Stage.LOADING));
-        await("windows to seal", () -> {
+        simulation.await("windows to seal", () -> {
             patchFailingVersions();
             return referee.events.windows().stream().allMatch(referee.ledger().reads()::isSealed);
         });
 
-        await("backfills to become adjustments", () -> {
+        simulation.await("backfills to become adjustments", () -> {
             patchFailingVersions();
+            replaceFailingRestaters();
             return referee.adjustments.areAllRecorded();
         });
+        correctionsEnd();
+        invoicesCome();
         replicasAgree();
+    }
+
+    /** The cluster mends by itself what it can. As the manual says, an operator abandons the rest. */
+    private void correctionsEnd() {
+        Window always = new Window(world.realMs() / 1000 / HOUR_S * HOUR_S * 2, 0);
+
+        simulation.await("corrections to end", () -> {
+            Unfinished left =
+                    Unfinished.in(referee.ledger().reads().adjustments().store());
+            if (left.any() && !isAsking) {
+                isAsking = true;
+                new Restater(simulation).abandon(always, reply -> isAsking = false);
+            }
+            return !left.any();
+        });
+    }
+
+    private void invoicesCome() {
+        Accountant accountant = new Accountant(simulation);
+        int[] left = {INVOICES};
+        for (int i = 0; i < INVOICES; i++) {
+            Accountant.Wanted wanted = accountant.choose();
+            simulation.client.machine.after(40L * i, () -> accountant.readUsage(wanted));
+            if (i % 2 == 0) {
+                left[0]--;
+                continue;
+            }
+            simulation.client.machine.after(
+                    40L * i,
+                    () -> world.scripts.start(simulation.client.machine, () -> {
+                        accountant.export(wanted);
+                        left[0]--;
+                    }));
+        }
+        simulation.await("invoices", () -> left[0] == 0);
     }
 
     private Stream<JobVersion> versions() {
@@ -64,6 +109,20 @@ final class Recovery {
                 .forEach(version -> patch(version.name()));
     }
 
+    /** No patch reaches a build that has restated. */
+    private void replaceFailingRestaters() {
+        Map<String, Build> kept = referee.decisions.state().config().keptBuilds();
+        for (Restaters.Span span :
+                referee.ledger().reads().adjustments().standing(0).restaters()) {
+            if (!isAsking
+                    && Objects.requireNonNull(kept.get(span.build())).settings().containsKey("fails_on")) {
+                isAsking = true;
+                new Restater(simulation)
+                        .handOver(new Window(span.untilS() - span.fromS(), span.fromS()), () -> isAsking = false);
+            }
+        }
+    }
+
     private void patch(String version) {
         simulation.client.command(
                 new Command.Patch(version, null, Map.of("fails_on", ""), null),
@@ -76,7 +135,7 @@ final class Recovery {
     /** Each replica came by its own path of crashes and snapshots. */
     private void replicasAgree() {
         Cluster cluster = simulation.cluster;
-        await(
+        simulation.await(
                 "replicas to catch up",
                 () -> Stream.concat(cluster.control.stream(), cluster.ledgerReplicas().stream())
                         .allMatch(replica -> replica.appliedIndex() == replica.log.lastIndex()));
@@ -102,9 +161,5 @@ final class Recovery {
         Encoder out = new Encoder();
         state.describe(out::putRaw);
         return out.bytes().copy();
-    }
-
-    private void await(String what, BooleanSupplier done) {
-        Violation.unless(world.runUntil(done, 370, LIMIT_MS), "waited %d s for %s", LIMIT_MS / 1000, what);
     }
 }

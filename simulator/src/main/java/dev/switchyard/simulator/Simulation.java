@@ -1,21 +1,30 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.core.backup.BackupRecord;
+import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.simulator.check.Books;
 import dev.switchyard.simulator.check.Referee;
+import dev.switchyard.simulator.check.Usage;
+import dev.switchyard.simulator.check.Violation;
 import dev.switchyard.simulator.node.Cluster;
 import dev.switchyard.simulator.world.RealFiles;
+import dev.switchyard.simulator.world.Scripts;
 import dev.switchyard.simulator.world.World;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster, its client and its referee. */
 final class Simulation {
@@ -25,11 +34,13 @@ final class Simulation {
     /** Workers run the same job whatever their jar. */
     static final FirstJob FIRST_JOB = FirstJob.of(new byte[] {'P', 'K'}, Map.of());
 
-    private static final List<List<Long>> WINDOW_SIZES =
-            List.of(List.of(2L), List.of(2L, 6L), List.of(2L, 4L, 12L), List.of(3L, 9L), List.of(5L, 10L));
+    private static final List<List<Long>> WINDOW_SIZES = List.of(
+            List.of(2L), List.of(2L, 6L), List.of(2L, 4L, 12L), List.of(3L, 9L), List.of(5L, 10L), List.of(2L, 20L));
 
     /** One seed in so many keeps identities in the production store, on real files. */
     static final int REAL_FILES_EVERY = 25;
+
+    private static final long LIMIT_MS = 120_000;
 
     final World world;
     final Settings settings;
@@ -37,7 +48,24 @@ final class Simulation {
     final Cluster cluster;
     final Client client;
 
+    /** Null unless it was restored. */
+    private final @Nullable Simulation earlier;
+
+    private @Nullable Traffic traffic;
+    private boolean troubled;
+
     Simulation(World world, Settings settings, Retention retention, int nodes) {
+        this(world, settings, retention, nodes, null, null);
+    }
+
+    private Simulation(
+            World world,
+            Settings settings,
+            Retention retention,
+            int nodes,
+            @Nullable Simulation earlier,
+            Books.@Nullable Backup backup) {
+        this.earlier = earlier;
         this.world = world;
         this.settings = settings;
         List<Member> members = IntStream.rangeClosed(1, nodes)
@@ -56,14 +84,10 @@ final class Simulation {
                 retention,
                 false,
                 members,
-                false,
+                earlier != null,
                 FIRST_JOB);
-        referee = new Referee(world, charter);
-        cluster = new Cluster(
-                world,
-                charter,
-                referee::committed,
-                () -> referee.ledger().reads().sealedThroughS());
+        referee = new Referee(world, charter, backup);
+        cluster = new Cluster(world, charter, referee::committed);
         client = new Client(cluster, referee);
         world.note(nodes + " nodes, " + settings + ", " + retention);
     }
@@ -87,7 +111,7 @@ final class Simulation {
                 shards * perShard);
         settings = world.chance(0.4) ? withRoomToSplit(settings) : settings;
         Map<Long, Long> windowsKeptS = world.chance(0.2) ? Map.of(settings.smallestS(), 10L) : Map.of();
-        Retention retention = new Retention(world.oneOf(List.of(0, 0, 10, 600)), windowsKeptS);
+        Retention retention = new Retention(world.oneOf(List.of(0, 10, 600, 600)), windowsKeptS);
         return new Simulation(world, settings, retention, world.between(3, 5));
     }
 
@@ -100,25 +124,119 @@ final class Simulation {
         return roomy.withLedgerShards(settings.ledgerShards());
     }
 
-    /** Runs traffic, commands and faults for that long, and then demands a full recovery. Throws if a promise breaks. */
+    /**
+     * Runs traffic, commands and faults for that long, and then demands a full recovery. Throws if a promise breaks.
+     */
     void run(long troubleMs) {
-        try (RealFiles unused = world.files) {
-            troubleAndRecover(troubleMs);
+        run(troubleMs, 0);
+    }
+
+    /** Likewise, but it may first be backed up and restored into another cluster, once or twice. Returns the last cluster. */
+    Simulation runAndMove(long troubleMs) {
+        return run(troubleMs, world.oneOf(List.of(0, 0, 0, 0, 1, 1, 2)));
+    }
+
+    private Simulation run(long troubleMs, int moves) {
+        try (RealFiles unusedFiles = world.files;
+                Scripts unusedScripts = world.scripts) {
+            Simulation current = this;
+
+            for (int left = moves; ; left--) {
+                Faults faults = current.startTrouble();
+                world.runFor(moves == 0 ? troubleMs : troubleMs * world.between(3, 6) / 10);
+                if (left == 0) {
+                    current.recover(faults);
+                    return current;
+                }
+                current = world.chance(0.3) ? current.moveAsPlanned(faults) : current.moveAfterLoss(faults);
+            }
         }
     }
 
-    private void troubleAndRecover(long troubleMs) {
-        AtomicBoolean troubled = new AtomicBoolean(true);
+    private Faults startTrouble() {
+        troubled = true;
         Faults faults = new Faults(this);
-        faults.start(client.machine, troubled::get);
-        new Traffic(world, settings, client).start(troubled::get);
-        new Operator(world, settings, client, referee.decisions).start(troubled::get);
-        if (settings.partitions() > settings.logs()) {
-            client.machine.every(world.between(5_000, 25_000), troubled::get, cluster::split);
+        faults.start(client.machine, () -> troubled);
+        traffic = new Traffic(world, settings, client);
+        traffic.start(() -> troubled);
+        new Operator(world, settings, client, referee.decisions).start(() -> troubled);
+        new Accountant(this).start(() -> troubled);
+        if (world.chance(0.7)) {
+            new Restater(this).start(() -> troubled);
         }
-        world.runFor(troubleMs);
-        troubled.set(false);
+        if (settings.partitions() > settings.logs()) {
+            client.machine.every(world.between(5_000, 25_000), () -> troubled, cluster::split);
+        }
+        return faults;
+    }
+
+    private void recover(Faults faults) {
+        troubled = false;
         faults.heal();
         new Recovery(this).demand();
+    }
+
+    private Simulation moveAsPlanned(Faults faults) {
+        recover(faults);
+        client.command(new Command.Close(), closed -> {});
+        Mover.File file = backUp(start -> start.unsealed() == 0 && Boolean.TRUE.equals(start.closed()));
+        stop();
+        Simulation next = successor(file);
+        new Mover(next).restore(file, true);
+        return next;
+    }
+
+    /** The backup is from any moment. The old cluster may go on for a while, even once the new one is founded. */
+    private Simulation moveAfterLoss(Faults faults) {
+        CompletableFuture<Mover.File> taken = new Mover(this).backUp(start -> true);
+        world.runUntil(taken::isDone, 100, 10_000);
+        faults.heal();
+        await("a backup", taken::isDone);
+        Simulation next = successor(taken.join());
+        world.runFor(world.oneOf(List.of(0, 0, 3_000, 12_000)));
+        stop();
+        new Mover(next).restore(taken.join(), false);
+        return next;
+    }
+
+    private Mover.File backUp(Predicate<BackupRecord.Start> wanted) {
+        CompletableFuture<Mover.File> taken = new Mover(this).backUp(wanted);
+        await("a backup that holds every event", taken::isDone);
+        return taken.join();
+    }
+
+    private Simulation successor(Mover.File file) {
+        world.note("founding a cluster that awaits a restore");
+        Simulation next =
+                new Simulation(world, settings, cluster.charter.retention(), world.between(3, 5), this, file.origin());
+        await("the new cluster's first tick", () -> next.referee.ledger().timeS() > 0);
+        return next;
+    }
+
+    private void stop() {
+        world.note("the old cluster stops");
+        troubled = false;
+        client.machine.destroy();
+        cluster.nodes.forEach(node -> node.machine.destroy());
+    }
+
+    void await(String what, BooleanSupplier done) {
+        Violation.unless(world.runUntil(done, 370, LIMIT_MS), "waited %d s for %s", LIMIT_MS / 1000, what);
+    }
+
+    /** One that was sent here or to an earlier cluster: often a backfill, and often a recent one. */
+    Usage someEvent() {
+        if (earlier != null && (traffic == null || traffic.sent.isEmpty() || world.chance(0.4))) {
+            return earlier.someEvent();
+        }
+        List<Usage> all = traffic == null
+                ? List.of()
+                : world.chance(0.6) && !traffic.backfills.isEmpty() ? traffic.backfills : traffic.sent;
+        Usage event = all.isEmpty()
+                ? null
+                : all.get(world.between(world.chance(0.6) ? Math.max(0, all.size() - 12) : 0, all.size() - 1));
+        return event == null || event.identity().tenant().isEmpty()
+                ? new Usage(new Usage.Identity("tenant-0", "", "", ""), world.realMs() * 1_000_000, null)
+                : event;
     }
 }

@@ -29,11 +29,12 @@ public final class Simulator {
         }
         long first = Long.parseLong(args[0]);
         if (args.length == 1) {
-            Simulation simulation = Simulation.of(first, System.out::println);
-            simulation.run(TROUBLE_MS);
+            Simulation simulation = Simulation.of(first, System.out::println).runAndMove(TROUBLE_MS);
             System.out.printf(
-                    "passed: %d events accepted, digest %016x%n",
-                    simulation.referee.events.count(), simulation.referee.digest());
+                    "passed: %d events accepted, %d invoices checked, digest %016x%n",
+                    simulation.referee.events.count(),
+                    simulation.referee.invoices.checked(),
+                    simulation.referee.digest());
             return;
         }
         int count = Integer.parseInt(args[1]);
@@ -41,7 +42,7 @@ public final class Simulator {
                 ? Integer.parseInt(args[2])
                 : Runtime.getRuntime().availableProcessors();
         List<Failure> failures = run(first, count, threads);
-        failures.stream().limit(10).forEach(System.out::println);
+        failures.stream().limit(30).forEach(System.out::println);
         System.out.println(failures.size() + " of " + count + " seeds failed");
         System.exit(failures.isEmpty() ? 0 : 1);
     }
@@ -58,9 +59,9 @@ public final class Simulator {
         }
     }
 
-    private static Optional<Failure> run(long seed) {
+    static Optional<Failure> run(long seed) {
         try {
-            Simulation.of(seed, line -> {}).run(TROUBLE_MS);
+            Simulation.of(seed, line -> {}).runAndMove(TROUBLE_MS);
             return Optional.empty();
         } catch (RuntimeException e) {
             return Optional.of(new Failure(seed, e));

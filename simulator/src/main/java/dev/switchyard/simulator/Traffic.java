@@ -28,7 +28,12 @@ final class Traffic {
     private final Settings settings;
     private final Client client;
     private final int tenants;
-    private final List<Usage> sent = new ArrayList<>();
+    /** In order, without repeats. */
+    final List<Usage> sent = new ArrayList<>();
+
+    /** Those of them that were sent as backfills, and too late. */
+    final List<Usage> backfills = new ArrayList<>();
+
     private boolean backfilling;
 
     Traffic(World world, Settings settings, Client client) {
@@ -70,6 +75,9 @@ final class Traffic {
         Usage event = new Usage(
                 new Usage.Identity(tenant, meter, "edge-" + world.between(1, 2), mark + id), timeNanos, value());
         sent.add(event);
+        if (backfilling && event.timeS() < world.realMs() / 1000 - settings.latenessS()) {
+            backfills.add(event);
+        }
         return event;
     }
 

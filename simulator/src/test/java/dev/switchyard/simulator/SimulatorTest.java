@@ -55,8 +55,9 @@ class SimulatorTest {
     }
 
     private static long digest(long seed) {
-        Simulation simulation = Simulation.of(seed, line -> {});
-        simulation.run(Simulator.TROUBLE_MS);
-        return simulation.referee.digest();
+        return Simulation.of(seed, line -> {})
+                .runAndMove(Simulator.TROUBLE_MS)
+                .referee
+                .digest();
     }
 }

@@ -1,19 +1,16 @@
 package dev.switchyard.simulator.check;
 
 import dev.switchyard.core.adjustment.Adjustment;
-import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.control.Config;
 import dev.switchyard.core.ledger.LedgerReads;
+import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.timeline.GuardTerms;
-import dev.switchyard.core.worker.Build;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.simulator.node.MemorySealedStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * Every backfilled event is in the adjustments of each window size exactly once, as a version that may bill it computes
- * it, and no adjustment comes from anything else. It follows the ledger's log a slice at a time, with a book of its own.
+ * it, and no adjustment but a restated one comes from anything else. It follows the ledger's log a slice at a time.
  */
 public final class AdjustmentsAreExact {
     private record Cell(Window window, String tenant) {}
@@ -37,47 +34,36 @@ public final class AdjustmentsAreExact {
     private final Settings settings;
     private final AcceptedEvents events;
     private final Decisions decisions;
-    private final AdjustmentBook book = new AdjustmentBook(new MemorySealedStore().adjustments());
+    private final Restatements restatements;
+    private final LedgerState ledger;
     private final Set<AcceptedEvents.Backfilled> billed = new HashSet<>();
 
-    /** A patch can change what a version computes, and a node may not have heard of it yet. */
-    private final Map<String, Set<Map<String, String>>> builds = new HashMap<>();
-
-    private final Set<String> bases = new HashSet<>();
-
-    AdjustmentsAreExact(Settings settings, AcceptedEvents events, Decisions decisions) {
+    AdjustmentsAreExact(
+            Settings settings,
+            AcceptedEvents events,
+            Decisions decisions,
+            Restatements restatements,
+            LedgerState ledger) {
         this.settings = settings;
         this.events = events;
         this.decisions = decisions;
-        decided();
+        this.restatements = restatements;
+        this.ledger = ledger;
     }
 
-    void decided() {
-        Config config = decisions.state().config();
-        config.versions()
-                .forEach(version -> builds.computeIfAbsent(version.name(), name -> new HashSet<>())
-                        .add(version.build().settings()));
-        Set<String> owners =
-                decisions.state().timeline().routing().newest().owners().keySet();
-        if (owners.size() == 1) {
-            bases.addAll(owners);
-        }
-    }
-
-    /** @param leastBuilds by version; a slice of an older build must count in no replica */
-    void offered(AdjustmentSlice slice, long timeS, Map<String, String> leastBuilds) {
-        if (Build.isAnyOlder(slice.basis().builds(), leastBuilds)) {
+    /** Call it once the ledger has applied the slice. */
+    void offered(AdjustmentSlice slice, long before) {
+        int partition = slice.basis().partition();
+        if (partition < 0) {
             return;
         }
-        int partition = slice.basis().partition();
-        long before = book.view().newest();
-        book.take(slice, timeS, 0);
-        Map<Cell, List<Adjustment>> made = book.view().page(before, null, Integer.MAX_VALUE).adjustments().stream()
-                .collect(Collectors.groupingBy(each -> new Cell(
-                        new Window(
-                                Durations.parseSeconds(each.window()),
-                                each.start().getEpochSecond()),
-                        each.tenant())));
+        Map<Cell, List<Adjustment>> made =
+                ledger.reads().adjustments().page(before, null, Integer.MAX_VALUE).adjustments().stream()
+                        .collect(Collectors.groupingBy(each -> new Cell(
+                                new Window(
+                                        Durations.parseSeconds(each.window()),
+                                        each.start().getEpochSecond()),
+                                each.tenant())));
         newlyCovered(partition)
                 .forEach((cell, usage) -> check(cell, usage, Objects.requireNonNullElse(made.remove(cell), List.of())));
         Violation.unless(made.isEmpty(), "adjustments with no new event behind them: %s", made.values());
@@ -85,7 +71,7 @@ public final class AdjustmentsAreExact {
 
     private Map<Cell, List<Usage>> newlyCovered(int partition) {
         Map<Cell, List<Usage>> cells = new LinkedHashMap<>();
-        BackfillCursor all = book.view().cursor(partition);
+        BackfillCursor all = ledger.reads().adjustments().cursor(partition);
         for (AcceptedEvents.Backfilled each : events.backfilled()) {
             BackfillCursor cursor =
                     all.of(Partitioner.bucket(each.event().identity().tenant()));
@@ -105,8 +91,10 @@ public final class AdjustmentsAreExact {
     private void check(Cell cell, List<Usage> usage, List<Adjustment> made) {
         String owner = decisions.epochOf(cell.window).owner(Partitioner.bucket(cell.tenant));
         Set<String> deployed = decisions.state().config().builds().keySet();
-        Set<String> billers = new HashSet<>(deployed.contains(owner) ? Set.of() : bases);
+        Set<String> billers = new HashSet<>(deployed.contains(owner) ? Set.of() : decisions.bases());
         billers.add(owner);
+        List<Restatements.Attempt> restating = restatements.touching(cell.window, Long.MAX_VALUE);
+        restating.forEach(attempt -> billers.add(attempt.version));
         GuardTerms guard = decisions.epochOf(cell.window).guard();
         if (guard != null && guard.candidate().equals(owner)) {
             billers.add(guard.base());
@@ -117,7 +105,8 @@ public final class AdjustmentsAreExact {
             Violation.unless(rows.put(seriesOf(each), sumOf(each)) == null, "%s was recorded twice", each);
         }
         Violation.unless(isBilledBy(billers, usage, rows), "%s are not what %s make of %s", made, billers, usage);
-        boolean mustMatch = guard != null
+        boolean mustMatch = restating.isEmpty()
+                && guard != null
                 && guard.equals(decisions.state().timeline().routing().guardOf(cell.window.startS()))
                 && guard.candidate().equals(owner)
                 && guard.tolerancePercent() == 0
@@ -142,7 +131,7 @@ public final class AdjustmentsAreExact {
 
     private Stream<Map<Expected.Series, Expected.Sum>> resultsOf(Set<String> versions, List<Usage> usage) {
         return versions.stream()
-                .flatMap(version -> builds.getOrDefault(version, Set.of()).stream())
+                .flatMap(version -> decisions.builds.jobsOf(version, null).stream())
                 .map(build -> Expected.shown(Expected.rowsOf(usage, build)));
     }
 
@@ -179,7 +168,7 @@ public final class AdjustmentsAreExact {
         Violation.unless(
                 replica.adjustments()
                         .page(0, null, Integer.MAX_VALUE)
-                        .equals(book.view().page(0, null, Integer.MAX_VALUE)),
+                        .equals(ledger.reads().adjustments().page(0, null, Integer.MAX_VALUE)),
                 "a replica's adjustments differ from the log's");
     }
 }

@@ -55,6 +55,7 @@ final class Builds {
                 .orElse(null);
         if (order.kind() == LedgerOrder.Kind.REPLACE) {
             Objects.requireNonNull(last).order = order;
+            last.replaceEpoch = epoch;
         } else if (last != null
                 && (order.kind() == LedgerOrder.Kind.HOLD || order.kind() == LedgerOrder.Kind.RELEASE)) {
             last.cutShort |= held;
@@ -78,10 +79,25 @@ final class Builds {
     }
 
     /** Call it before each entry of the ledger's root, with the newest epoch that the root will then have. */
-    void ledgerReaches(long epoch, Supplier<Set<Window>> sealed) {
+    void ledgerReaches(long epoch, long nowMs, Supplier<Set<Window>> sealed) {
+        history.stream()
+                .filter(each -> each.replaceEpoch <= epoch)
+                .forEach(each -> each.replacedAtMs = Math.min(each.replacedAtMs, nowMs));
         history.stream()
                 .filter(each -> each.missed == null && each.holdEpoch <= epoch)
                 .forEach(each -> each.missed = sealed.get());
+    }
+
+    List<Recompute> history() {
+        return history;
+    }
+
+    /** The settings of the version's builds, from that one on if it is given. */
+    List<Map<String, String>> jobsOf(String version, @Nullable String firstBuild) {
+        return Objects.requireNonNull(ran.get(version)).stream()
+                .filter(build -> firstBuild == null || !Build.isOlder(build.id(), firstBuild))
+                .map(Build::settings)
+                .toList();
     }
 
     /** Null if it has been patched to bill differently. */

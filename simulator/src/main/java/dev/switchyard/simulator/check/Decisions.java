@@ -10,7 +10,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** What control has committed, with the contract's rule of ownership worked out from the order of its log alone. */
 public final class Decisions {
@@ -70,6 +72,15 @@ public final class Decisions {
             index--;
         }
         return epochs.get(index).epoch;
+    }
+
+    /** The versions that have held every bucket. */
+    Set<String> bases() {
+        return epochs.stream()
+                .map(each -> each.epoch.owners().keySet())
+                .filter(owners -> owners.size() == 1)
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet());
     }
 
     /** Empty unless that epoch is committed. */

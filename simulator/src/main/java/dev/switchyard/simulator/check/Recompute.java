@@ -19,6 +19,11 @@ final class Recompute {
     /** Whether another order came before the ledger had finished, so that any shard may have replaced its rows or not. */
     boolean cutShort;
 
+    /** The epoch of the order to replace, and when the ledger reached it. */
+    long replaceEpoch = Long.MAX_VALUE;
+
+    long replacedAtMs = Long.MAX_VALUE;
+
     Recompute(long holdEpoch, boolean byHand, LedgerOrder order) {
         this.holdEpoch = holdEpoch;
         this.byHand = byHand;

@@ -1,6 +1,7 @@
 package dev.switchyard.simulator.check;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.Outcome;
@@ -10,10 +11,14 @@ import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.reply.AsOf;
+import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowView;
+import dev.switchyard.core.rows.Row;
+import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
@@ -29,10 +34,14 @@ import dev.switchyard.simulator.world.World;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +53,10 @@ public final class Referee {
     public final Decisions decisions;
 
     public final AdjustmentsAreExact adjustments;
+    public final Books books;
+    public final InvoicesAreExact invoices;
     private final World world;
+    private final Charter charter;
     private final Settings settings;
     private final Map<GroupId, LedgerState> ledgers = new TreeMap<>();
     private final LedgerState ledger;
@@ -57,10 +69,12 @@ public final class Referee {
     private final ShadowsAreFair shadows;
     private final BadRowsNeverSeal guarded;
     private final OneVersionOneAnswer answers = new OneVersionOneAnswer();
+    private final Set<Window> unsealed = new TreeSet<>();
     private long position;
     private long digest;
 
-    public Referee(World world, Charter charter) {
+    public Referee(World world, Charter charter, Books.@Nullable Backup restoredFrom) {
+        this.charter = charter;
         this.world = world;
         settings = charter.settings();
         events = new AcceptedEvents(settings);
@@ -69,7 +83,15 @@ public final class Referee {
         Expected expected = new Expected(events, decisions);
         certain = new TooLateIsCertain(events);
         countOnce = new EventsCountOnce(settings, events);
-        adjustments = new AdjustmentsAreExact(settings, events, decisions);
+        books = new Books(
+                settings,
+                events,
+                new Recipes(decisions),
+                new Restatements(world, settings),
+                restoredFrom,
+                window -> ledger.reads().window(window, "").origin() == Origin.INCOMPLETE);
+        invoices = new InvoicesAreExact(books);
+        adjustments = new AdjustmentsAreExact(settings, events, decisions, books.restatements, ledger);
         exact = new FinalIsExact(settings, events, decisions);
         versions = new VersionsOnlyRise(settings, decisions, expected, new Repairs(settings, events, decisions));
         guarded = new BadRowsNeverSeal(decisions, expected);
@@ -85,7 +107,7 @@ public final class Referee {
 
     public LedgerState ledger(GroupId group) {
         return ledgers.computeIfAbsent(
-                group, first -> LedgerReplica.emptyState(settings, group, new MemorySealedStore()));
+                group, first -> LedgerReplica.emptyState(charter, group, new MemorySealedStore(), new HeapFiles()));
     }
 
     /** A hash of everything committed so far, in order. */
@@ -96,17 +118,52 @@ public final class Referee {
     public void committed(GroupId group, Bytes entry) {
         digest = Hashing.komihash5_0(digest).hashBytesToLong(entry.array(), entry.offset(), entry.length());
         if (group.isPartition()) {
-            events.read(group.value(), entry, countOnce::logged);
+            events.read(group.value(), entry, this::logged);
         } else if (group.equals(GroupId.CONTROL)) {
             decided(ControlEntry.read(new Decoder(entry)));
         } else {
             noteHolds(group, entry);
-            ledger(group).apply(entry);
-            LedgerEntry.decode(entry)
-                    .adjustments()
-                    .forEach(slice -> adjustments.offered(
-                            slice, ledger.timeS(), ledger.reads().leastBuilds()));
+            apply(group, entry);
             followChanges();
+        }
+    }
+
+    private void logged(AcceptedEvents.Acceptance accepted) {
+        countOnce.logged(accepted);
+        if (accepted.backfilled()) {
+            world.note("log " + accepted.partition() + " takes a backfill: " + accepted.event());
+            books.backfilled(accepted.event(), world.nowMs());
+        } else {
+            settings.windowsS()
+                    .forEach(sizeS -> unsealed.add(
+                            Window.containing(sizeS, accepted.event().timeS())));
+        }
+    }
+
+    /** An entry's parts apply in their order, so it can be taken apart to see what each slice of adjustments does. */
+    private void apply(GroupId group, Bytes bytes) {
+        LedgerEntry whole = LedgerEntry.decode(bytes);
+        if (whole.adjustments().isEmpty()) {
+            ledger(group).apply(bytes);
+            return;
+        }
+        ledger.apply(new LedgerEntry(
+                        0, whole.advance(), whole.commits(), whole.reports(), whole.root(), whole.expire(), null)
+                .encode());
+        for (AdjustmentSlice slice : whole.adjustments()) {
+            long before = ledger.reads().adjustments().newest();
+            ledger.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, List.of(slice))
+                    .encode());
+            ledger.reads()
+                    .adjustments()
+                    .blocksAfter(before)
+                    .forEach(block -> world.note((block.restated() ? "restated " : "backfilled ") + block.window()
+                            + " with " + block.version() + ": " + Row.merged(List.of(block.rows()))));
+            adjustments.offered(slice, before);
+        }
+        if (whole.restore() != null) {
+            ledger.apply(
+                    new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), whole.restore()).encode());
         }
     }
 
@@ -118,16 +175,34 @@ public final class Referee {
                 && advance.joins(ledger.timeS(), ledger.reads().summary().epoch())) {
             decisions.builds.ledgerReaches(
                     advance.lastEpoch(),
-                    () -> events.windows().stream()
-                            .filter(ledger.reads()::isSealed)
-                            .collect(Collectors.toSet()));
+                    world.nowMs(),
+                    () -> books.windows().filter(pastRecomputing()).collect(Collectors.toSet()));
         }
+    }
+
+    /** While a restore is awaited no window says that it is sealed, but they seal all the same. */
+    private Predicate<Window> pastRecomputing() {
+        if (ledger.reads().history().isPresent() || !charter.awaitsRestore()) {
+            return ledger.reads()::isSealed;
+        }
+        Sealing sealing = ledger.reads().summary().sealing();
+        return window -> Sealing.isSealed(
+                window,
+                owner -> sealing.sealedS().getOrDefault(owner, 0L),
+                sealing.holds(),
+                decisions.state().timeline().routing(),
+                settings);
     }
 
     private void decided(ControlEntry entry) {
         long beforeS = decisions.state().timeline().timeS();
+        long epochBefore = decisions.state().timeline().routing().newestNumber();
         decisions.read(
                 entry, version -> ledger.reads().summary().sealing().holds().containsKey(version));
+        decisions.state().timeline().routing().epochs().stream()
+                .filter(epoch -> epoch.number() > epochBefore)
+                .flatMap(epoch -> Stream.ofNullable(epoch.order()))
+                .forEach(order -> world.note(order.toString()));
         Births births = decisions.state().roster().births();
         if (births != null) {
             events.split(births.count());
@@ -137,12 +212,26 @@ public final class Referee {
         Violation.unless(timeS * 1000 <= world.realMs(), "a wrong clock moved log time to %d", timeS);
         if (!(entry instanceof ControlEntry.Tick)) {
             commands.decided();
-            adjustments.decided();
         }
     }
 
     private void followChanges() {
+        if (charter.awaitsRestore()
+                && settings.shardGroups().stream()
+                        .anyMatch(shard ->
+                                !ledger(shard).reads().restoreProgress().done())) {
+            return; // Such a shard answers for no window yet.
+        }
         LedgerReads reads = ledger.reads();
+        // The feed leaves incomplete windows out.
+        for (Window window : unsealed.stream().filter(reads::isSealed).toList()) {
+            WindowView view = view(window, group -> ledger(group).reads());
+            if (view.origin() != Origin.OWN) {
+                check(null, view, null);
+            }
+            books.sealed(view);
+            unsealed.remove(window);
+        }
         if (reads.position() > position) {
             for (WindowHeader change : reads.changes(position, Integer.MAX_VALUE)) {
                 check(change, view(change.window(), group -> ledger(group).reads()), null);
@@ -171,6 +260,9 @@ public final class Referee {
     public void judged(List<Usage> run, Verdicts verdicts) {
         for (int i = 0; i < run.size(); i++) {
             countOnce.answered(run.get(i), verdicts.get(i), verdicts.loggedAtS());
+            if (verdicts.get(i) == Verdict.ADJUSTED) {
+                books.confirmed(run.get(i), world.nowMs());
+            }
             if (verdicts.get(i) == Verdict.TOO_LATE && !verdicts.mayHaveCounted(i)) {
                 certain.neverCounted(run.get(i), verdicts.loggedAtS());
             }
@@ -197,6 +289,9 @@ public final class Referee {
         if (view.expired()) {
             Violation.unless(ledger.reads().isSealed(view.window()), "%s expired before it was sealed", view.window());
             return;
+        }
+        if (books.isInBackup(view.window())) {
+            return; // The invoices are held to what the earlier cluster had.
         }
         WindowHeader header = view.header();
         if (header != null) {

@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,5 +43,17 @@ public record Usage(
 
     BigDecimal valueOrZero() {
         return value == null ? BigDecimal.ZERO : value;
+    }
+
+    @Override
+    public String toString() {
+        return "%s %s %s/%s at %s: %s"
+                .formatted(
+                        identity.tenant,
+                        identity.meter,
+                        identity.source,
+                        identity.id,
+                        Instant.ofEpochSecond(0, timeNanos),
+                        value);
     }
 }

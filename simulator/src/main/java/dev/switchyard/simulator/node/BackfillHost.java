@@ -5,6 +5,7 @@ import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
@@ -22,8 +23,11 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,7 @@ final class BackfillHost implements Backfiller.Host {
     private final PartitionState state;
     private final PartitionLeader leader;
     private final Backfiller backfiller;
+    private BackfillCursor recorded = BackfillCursor.START;
     private boolean over;
 
     BackfillHost(Node node, PartitionReplica source, PartitionState state, PartitionLeader leader) {
@@ -51,6 +56,32 @@ final class BackfillHost implements Backfiller.Host {
         if (!over) {
             backfiller.poll(state, world.nowMs());
         }
+    }
+
+    /** Says from now on whether the ledger has every backfill that is in the log now, or only a bucket's. */
+    BooleanSupplier areRecorded(OptionalInt bucket) {
+        NavigableMap<Long, Long> waiting = new TreeMap<>(state.unrecordedBackfills());
+        if (bucket.isEmpty()) {
+            return () -> waiting.higherKey(recorded.wholeThrough()) == null;
+        }
+        waiting.values()
+                .removeIf(index ->
+                        !WaitingBackfills.in(0, source.log.get(index)).buckets().contains(bucket.getAsInt()));
+        return () -> waiting.higherKey(recorded.of(bucket.getAsInt()).serial()) == null;
+    }
+
+    /** Likewise for all the buckets that are not held. */
+    BooleanSupplier arePassed() {
+        NavigableMap<Long, Long> waiting = new TreeMap<>(state.unrecordedBackfills());
+        return () -> waiting.higherKey(recorded.serial()) == null;
+    }
+
+    List<WaitingBackfills> waiting() {
+        return WaitingBackfills.merged(
+                state.unrecordedBackfills().tailMap(recorded.wholeThrough(), false).entrySet().stream()
+                        .map(entry -> WaitingBackfills.in(entry.getKey(), source.log.get(entry.getValue()))
+                                .after(recorded))
+                        .toList());
     }
 
     /** A step that has begun goes on, as on a node that has not noticed. */
@@ -87,7 +118,9 @@ final class BackfillHost implements Backfiller.Host {
     @Override
     public void compute(BackfillRun run, Consumer<List<Commit>> rows, Consumer<OptionalInt> failed) {
         node.machine.after(world.chance(0.9) ? world.hopMs() : world.between(0, 4000), () -> {
-            Build build = node.build(run.version());
+            Build build = run.restated() == null
+                    ? node.build(run.version())
+                    : node.config().keptBuilds().get(run.restated().build());
             List<Commit> chunks = build == null ? null : rowsOf(run, build);
             if (chunks == null) {
                 failed.accept(OptionalInt.empty());
@@ -157,6 +190,7 @@ final class BackfillHost implements Backfiller.Host {
 
     @Override
     public void recorded(BackfillCursor cursor) {
+        recorded = cursor;
         leader.recordedBackfills(cursor);
         poll();
     }

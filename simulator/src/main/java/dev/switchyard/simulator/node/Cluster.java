@@ -14,6 +14,7 @@ import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,15 +41,16 @@ public final class Cluster {
     public final List<List<PartitionReplica>> partitions = new ArrayList<>();
     public final List<ModelLog<?>> logs = new ArrayList<>();
 
-    /** As of the ledger's last committed entry, so that logs are trimmed as early as any real node could. */
-    final LongSupplier sealedThroughS;
+    /** How often a log has failed to tell a backup which backfills it lacks. */
+    public int silencesToBackups;
 
     private final BiConsumer<GroupId, Bytes> observer;
     private final ControlState decided;
+    private final Map<GroupId, List<? extends Replica<?>>> groups = new HashMap<>();
+    private final Map<Machine, Node> byMachine = new HashMap<>();
 
     /** The observer sees each entry of each group as it is committed. */
-    public Cluster(World world, Charter charter, BiConsumer<GroupId, Bytes> observer, LongSupplier sealedThroughS) {
-        this.sealedThroughS = sealedThroughS;
+    public Cluster(World world, Charter charter, BiConsumer<GroupId, Bytes> observer) {
         this.world = world;
         this.charter = charter;
         this.observer = observer;
@@ -57,6 +58,7 @@ public final class Cluster {
         nodes = charter.founders().stream()
                 .map(member -> new Node(this, member))
                 .toList();
+        nodes.forEach(node -> byMachine.put(node.machine, node));
         Roster roster = Roster.founding(charter);
         control = found(GroupId.CONTROL, roster, 0, ControlReplica::new);
         Stream.concat(Stream.of(GroupId.LEDGER), charter.settings().shardGroups().stream())
@@ -106,18 +108,27 @@ public final class Cluster {
                 replicas.add(replica);
             }
         }
+        groups.put(group, replicas);
         return replicas;
     }
 
+    List<? extends Replica<?>> replicasOf(GroupId group) {
+        return Objects.requireNonNull(groups.get(group));
+    }
+
+    Node nodeOn(Machine machine) {
+        return Objects.requireNonNull(byMachine.get(machine));
+    }
+
     public ModelLog<?> ledgerLog(GroupId group) {
-        return replicasOf(group).get(0).log;
+        return ledgerOf(group).get(0).log;
     }
 
     public List<LedgerReplica> ledgerReplicas() {
         return ledgers.values().stream().flatMap(List::stream).toList();
     }
 
-    private List<LedgerReplica> replicasOf(GroupId ledger) {
+    private List<LedgerReplica> ledgerOf(GroupId ledger) {
         return Objects.requireNonNull(ledgers.get(ledger));
     }
 
@@ -126,7 +137,7 @@ public final class Cluster {
             Machine from, GroupId group, LedgerReplica.Question<T> question, Consumer<T> answered, Runnable failed) {
         this.<LedgerReplica, Optional<T>>callLeader(
                 from,
-                replicasOf(group),
+                ledgerOf(group),
                 (leader, reply) -> leader.ask(question, reply),
                 answer -> answer.ifPresentOrElse(answered, failed),
                 failed);
@@ -135,7 +146,7 @@ public final class Cluster {
     /** Asks any replica of that group of the ledger, however far behind, with no barrier. It may never answer. */
     public <T> void askAnyReplica(
             Machine from, GroupId group, Function<LedgerReads, T> question, Consumer<T> answered) {
-        LedgerReplica replica = world.oneOf(replicasOf(group));
+        LedgerReplica replica = world.oneOf(ledgerOf(group));
         from.call(
                 replica.machine,
                 PATIENCE_MS,

@@ -1,6 +1,7 @@
 package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.Log;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
@@ -59,11 +60,20 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     }
 
     private LedgerState emptyState() {
-        return emptyState(node.cluster.charter.settings(), log.group, sealed, files);
+        return emptyState(node.cluster.charter, log.group, sealed, files);
+    }
+
+    public static LedgerState emptyState(Charter charter, GroupId group, SealedStore sealed, HeapFiles files) {
+        return emptyState(charter.settings(), group, charter.awaitsRestore(), sealed, files);
     }
 
     public static LedgerState emptyState(Settings settings, GroupId group, SealedStore sealed, HeapFiles files) {
-        return new LedgerState(settings, group, false, sealed, new RowSpace(files, Runnable::run), alarm -> {
+        return emptyState(settings, group, false, sealed, files);
+    }
+
+    private static LedgerState emptyState(
+            Settings settings, GroupId group, boolean awaitsRestore, SealedStore sealed, HeapFiles files) {
+        return new LedgerState(settings, group, awaitsRestore, sealed, new RowSpace(files, Runnable::run), alarm -> {
             throw new IllegalStateException("the ledger " + alarm);
         });
     }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     private record Generation(long lastIndex, long keepThrough, long latestS, Set<Print> prints) {}
 
     private final World world;
+    private final LongSupplier inheritedThroughS;
     private final long longerS;
     private final List<Generation> closed = new ArrayList<>();
     private final Set<Print> claims = new LinkedHashSet<>();
@@ -34,32 +36,34 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     static final class Disk implements IdentityDisk {
         private MemoryIdentities store;
 
-        Disk(World world) {
-            store = new MemoryIdentities(world);
+        Disk(World world, LongSupplier inheritedThroughS) {
+            store = new MemoryIdentities(world, inheritedThroughS);
         }
 
         @Override
         public IdentityStore open(@Nullable Saved snapshot, long index, boolean cached) {
-            MemoryIdentities stored =
-                    snapshot == null ? new MemoryIdentities(store.world) : (MemoryIdentities) snapshot;
-            store = (cached ? store : stored).through(Long.MAX_VALUE);
+            MemoryIdentities stored = snapshot == null
+                    ? new MemoryIdentities(store.world, store.inheritedThroughS)
+                    : (MemoryIdentities) snapshot;
+            store = (cached ? store : stored).through(Long.MAX_VALUE, store.inheritedThroughS);
             return store;
         }
 
         @Override
         public Saved save(long throughIndex) {
-            return store.through(throughIndex);
+            return store.through(throughIndex, store.inheritedThroughS);
         }
     }
 
-    private MemoryIdentities(World world) {
+    private MemoryIdentities(World world, LongSupplier inheritedThroughS) {
+        this.inheritedThroughS = inheritedThroughS;
         this.world = world;
         longerS = world.oneOf(LONGER_S);
     }
 
     /** What a snapshot at that index holds; or, for a later index, what a restart finds on disk. */
-    private MemoryIdentities through(long index) {
-        MemoryIdentities copy = new MemoryIdentities(world);
+    private MemoryIdentities through(long index, LongSupplier inherited) {
+        MemoryIdentities copy = new MemoryIdentities(world, inherited);
         closed.stream().filter(generation -> generation.lastIndex <= index).forEach(copy.closed::add);
         copy.coveredIndex = Math.min(index, coveredIndex);
         copy.forgottenThroughS = forgottenThroughS;
@@ -113,7 +117,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
 
     @Override
     public long forgottenThroughS() {
-        return forgottenThroughS;
+        return Math.max(forgottenThroughS, inheritedThroughS.getAsLong());
     }
 
     @Override

@@ -10,13 +10,16 @@ import dev.switchyard.core.worker.Task;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Stands for one lane's process with one build. After a patch, an owner's lives on for the handover. */
 final class ModelWorker implements Worker {
     final Build build;
 
     private final Node node;
-    private final Lane lane;
+    /** Null for a side worker, which keeps its build. */
+    private final @Nullable Lane lane;
+
     private final Map<Long, WorkerRun> runs;
     /** Often so few that feeds must wait, and catch up from the stored log. */
     private final int maxUncreditedBytes;
@@ -26,7 +29,7 @@ final class ModelWorker implements Worker {
     private long diesAtMs = Long.MAX_VALUE;
 
     /** It keeps its open runs in the map, by attempt. */
-    ModelWorker(Node node, Lane lane, Build build, Map<Long, WorkerRun> runs) {
+    ModelWorker(Node node, @Nullable Lane lane, Build build, Map<Long, WorkerRun> runs) {
         this.node = node;
         this.lane = lane;
         this.build = build;
@@ -36,6 +39,9 @@ final class ModelWorker implements Worker {
     }
 
     private boolean lives() {
+        if (lane == null) {
+            return true;
+        }
         long nowMs = node.machine.world.nowMs();
         Build current = node.build(lane.version());
         if (!build.equals(current)) {

@@ -2,8 +2,6 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.ControlState;
-import dev.switchyard.core.control.GuardedLog;
-import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -24,11 +22,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas on one machine share: its copy of control's output, its workers and its line to the ledger. */
 public final class Node {
     private static final long HEARTBEAT_MS = 1000;
+    private static final long MEND_EVERY_MS = 500;
 
     public final Machine machine;
 
@@ -50,8 +50,8 @@ public final class Node {
     private final Map<GroupId, LedgerLine> lines = new TreeMap<>();
     private final List<Runnable> timelineReaders = new ArrayList<>();
     private Timeline timeline = Timeline.EMPTY;
-    private @Nullable GuardedLog guarded;
-    private boolean held;
+    private @Nullable PeerPort port;
+    private @Nullable Gateway gateway;
     private Config config;
     private TimeWitness witness = new TimeWitness(null);
     private Map<String, Build> builds = Map.of();
@@ -70,6 +70,10 @@ public final class Node {
         config = Config.founding(cluster.charter);
         builds = Map.of();
         stuck.clear();
+        gateway = null;
+        if (cluster.replicasOf(GroupId.partition(0)).stream().anyMatch(replicas::contains)) {
+            machine.every(MEND_EVERY_MS, () -> true, () -> gateway().mendIfOnDuty());
+        }
         machine.after(cluster.world.between(0, 500), () -> machine.every(HEARTBEAT_MS, () -> true, this::beat));
     }
 
@@ -102,9 +106,7 @@ public final class Node {
     long logKeptAfterS(long ledgerTimeS) {
         long expiredS =
                 Math.min(ledgerTimeS, timeline.timeS()) - config.retention().logS();
-        return held || guarded == null
-                ? 0
-                : Math.min(expiredS, guarded.afterS(cluster.sealedThroughS.getAsLong(), timeline));
+        return Math.min(expiredS, gateway().forMending.neededAfterS(timeline, cluster.charter.settings()));
     }
 
     /** Null if the version has no worker here just now. */
@@ -115,6 +117,40 @@ public final class Node {
 
     Set<String> deployed() {
         return builds.keySet();
+    }
+
+    public Map<String, Build> builds() {
+        return builds;
+    }
+
+    Config config() {
+        return config;
+    }
+
+    Replica<?> replicaOf(GroupId group) {
+        return replicas.stream()
+                .filter(each -> each.log.group.equals(group))
+                .findAny()
+                .orElseThrow();
+    }
+
+    PeerPort port() {
+        if (port == null) {
+            port = new PeerPort(this);
+        }
+        return port;
+    }
+
+    Gateway gateway() {
+        if (gateway == null) {
+            gateway = new Gateway(this);
+        }
+        return gateway;
+    }
+
+    /** The reply never comes if the node crashes first. */
+    public void handle(ApiCall call, Consumer<ApiCall.Reply> reply) {
+        gateway().handle(call, reply);
     }
 
     void onTimeline(Runnable reader) {
@@ -136,11 +172,6 @@ public final class Node {
         }
         if (advance != null) {
             timeline = timeline.with(advance);
-            if (!advance.epochs().isEmpty()) {
-                Recomputes known = new Recomputes(timeline, cluster.charter.settings());
-                guarded = new GuardedLog(known, any -> true);
-                held = known.holdsAny();
-            }
             timelineReaders.forEach(Runnable::run);
         }
     }

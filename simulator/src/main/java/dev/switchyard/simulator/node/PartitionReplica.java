@@ -22,12 +22,18 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.server.partition.Recomputation;
+import dev.switchyard.server.partition.Replay;
 import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
+import dev.switchyard.transport.RpcException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts {@link PartitionState} and, while it leads, {@link PartitionLeader} and its lanes. */
@@ -46,6 +52,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private @Nullable PartitionLeader leader;
     private @Nullable BackfillHost backfills;
     private long timerAtMs = Long.MAX_VALUE;
+    private long electedAtIndex;
     private @Nullable LaneHost lanes;
     private CommitLine.@Nullable Subscriber subscriber;
     /** The first snapshot that it was given, if its log split from another. */
@@ -59,9 +66,11 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         ledger = node.lineFor(partition);
         settings = charter.settings();
         key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
+        LongSupplier inheritedThroughS =
+                () -> charter.awaitsRestore() ? node.gateway().inheritance.throughS() : Long.MIN_VALUE;
         disk = world.files == null
-                ? new MemoryIdentities.Disk(world)
-                : new RealIdentityDisk(machine, settings, world.files);
+                ? new MemoryIdentities.Disk(world, inheritedThroughS)
+                : new RealIdentityDisk(machine, settings, world.files, inheritedThroughS);
         state = stateFrom(null, false);
         node.onTimeline(this::poll);
     }
@@ -127,6 +136,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
 
     @Override
     protected void lead(Log appender) {
+        electedAtIndex = log.lastIndex();
         leader = state.lead(
                 partition,
                 (entry, onDoubt) -> appender.append(entry, () -> {
@@ -170,7 +180,18 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         if (leader == null) {
             reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         } else if (backfill) {
-            searchFor(leader, leader.submit(events, Intake.BACKFILL, machine.wallMs(), world.nowMs(), reply));
+            var unused = node.gateway()
+                    .inheritance
+                    .learn()
+                    .whenComplete((known, failure) -> machine.after(0, () -> {
+                        if (failure != null || leader == null) {
+                            reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+                        } else {
+                            searchFor(
+                                    leader,
+                                    leader.submit(events, Intake.BACKFILL, machine.wallMs(), world.nowMs(), reply));
+                        }
+                    }));
         } else {
             searchFor(leader, leader.submit(events, machine.wallMs(), world.nowMs(), reply));
         }
@@ -209,6 +230,36 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         if (leader != null && asker.equals(lanes)) {
             asker.feeders.answered(cursors, offered);
             leader.allowTrimBefore(Math.min(cursors.settledS(), node.logKeptAfterS(cursors.timeS())));
+        }
+    }
+
+    /** As Raft says of a leader: once it has applied all that earlier leaders committed. */
+    boolean isReady() {
+        return isLeading() && appliedIndex() >= electedAtIndex;
+    }
+
+    PartitionState state() {
+        return state;
+    }
+
+    /** Null unless it leads. */
+    @Nullable
+    BackfillHost backfills() {
+        return backfills;
+    }
+
+    /** In a side worker, which no patch ends. */
+    void replay(Replay replay, CompletableFuture<Bytes> rows) {
+        if (lanes == null || node.deadWorkers.contains(replay.version())) {
+            rows.completeExceptionally(new RpcException(RpcException.Kind.FAILED, "its worker died"));
+        } else {
+            Recomputation.start(
+                    lanes,
+                    new ModelWorker(node, null, replay.build(), new HashMap<>()),
+                    replay,
+                    world.random.nextLong(),
+                    task -> machine.after(100, task),
+                    rows);
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the production {@link DiskIdentityStore} on real files, with its background work in simulated time. */
@@ -29,7 +30,7 @@ final class RealIdentityDisk implements IdentityDisk {
     private final Queue<Runnable> background = new ArrayDeque<>();
     private @Nullable DiskIdentityStore store;
 
-    RealIdentityDisk(Machine machine, Settings settings, RealFiles files) {
+    RealIdentityDisk(Machine machine, Settings settings, RealFiles files, LongSupplier inheritedThroughS) {
         this.machine = machine;
         this.files = files;
         folder = files.newFolder();
@@ -41,7 +42,7 @@ final class RealIdentityDisk implements IdentityDisk {
         host = new DiskIdentityStore.Host(
                 settings,
                 () -> allowance,
-                () -> Long.MIN_VALUE,
+                inheritedThroughS,
                 this::later,
                 this::later,
                 damage -> {

@@ -3,6 +3,7 @@ package dev.switchyard.simulator.world;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ public final class Machine {
     private final ArrayDeque<Runnable> held = new ArrayDeque<>();
     private boolean up;
     private boolean frozen;
+    private boolean destroyed;
     private int life;
 
     public Machine(String name, World world) {
@@ -35,9 +37,12 @@ public final class Machine {
     }
 
     public void start(boolean emptyDisk) {
+        if (destroyed) {
+            return;
+        }
         crash();
         up = true;
-        programs.forEach(program -> program.accept(emptyDisk));
+        List.copyOf(programs).forEach(program -> program.accept(emptyDisk));
     }
 
     public void crash() {
@@ -45,6 +50,12 @@ public final class Machine {
         frozen = false;
         life++;
         held.clear();
+    }
+
+    /** It never starts again. */
+    public void destroy() {
+        destroyed = true;
+        crash();
     }
 
     public void freeze() {
@@ -88,6 +99,12 @@ public final class Machine {
                 task.run();
             }
         });
+    }
+
+    public CompletableFuture<Void> pause(long spanMs) {
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        after(spanMs, () -> over.complete(null));
+        return over;
     }
 
     /** Repeats the task for as long as the condition holds. */

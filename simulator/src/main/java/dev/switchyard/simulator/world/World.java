@@ -18,6 +18,7 @@ public final class World {
     }
 
     public final SplittableRandom random;
+    public final Scripts scripts = new Scripts();
     public Weather weather = Weather.CALM;
     /** Null where disks are only modelled, which is quicker. */
     public @Nullable RealFiles files;

@@ -1,0 +1,121 @@
+package dev.switchyard.simulator;
+
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.check.Restatements;
+import dev.switchyard.simulator.node.ApiCall;
+import dev.switchyard.simulator.node.Node;
+import dev.switchyard.simulator.world.World;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Restates spans, at any node and without waiting for the last one. It runs again or abandons some that have failed. */
+final class Restater {
+    private static final int REFUSED = 409;
+
+    private final Simulation simulation;
+    private final World world;
+    private final List<Window> failed = new ArrayList<>();
+
+    Restater(Simulation simulation) {
+        this.simulation = simulation;
+        world = simulation.world;
+    }
+
+    void start(BooleanSupplier wanted) {
+        simulation.client.machine.every(world.between(1500, 7000), wanted, this::act);
+    }
+
+    private void act() {
+        boolean again = !failed.isEmpty() && world.chance(0.5);
+        Window span = again ? failed.remove(world.between(0, failed.size() - 1)) : someSpan();
+        if (world.chance(again ? 0.5 : 0.15)) {
+            abandon(span, reply -> {});
+        } else {
+            restate(span);
+        }
+    }
+
+    /** Mostly of whole largest windows that are due to have sealed, since others are mostly refused. */
+    private Window someSpan() {
+        long sizeS = world.chance(0.6) ? simulation.settings.largestS() : world.oneOf(simulation.settings.windowsS());
+        long sealedS = simulation.referee.ledger().reads().sealedThroughS() - simulation.settings.latenessS();
+        long lastS = world.chance(0.5) ? simulation.someEvent().timeS() : sealedS - sizeS;
+        long untilS = Window.containing(sizeS, Math.max(lastS, Simulation.START_MS / 1000))
+                .endS();
+        long lengthS = sizeS * world.between(1, 3);
+        return new Window(lengthS, untilS - lengthS);
+    }
+
+    void abandon(Window span, Consumer<ApiCall.Reply> answered) {
+        simulation.client.call(dated("/v1/restate/abandon", span), reply -> {
+            world.note("abandoning " + span + ": " + reply);
+            answered.accept(reply);
+        });
+    }
+
+    /** Gives the span's later backfills to a version whose job does not fail, if there is one. */
+    void handOver(Window span, Runnable ended) {
+        Node node = world.oneOf(simulation.cluster.nodes);
+        node.builds().entrySet().stream()
+                .filter(each -> !each.getKey().contains("+")
+                        && !each.getValue().settings().containsKey("fails_on"))
+                .findFirst()
+                .ifPresentOrElse(
+                        sound -> {
+                            simulation.referee.books.restatements.handedOver(
+                                    span, sound.getKey(), sound.getValue().settings());
+                            node.handle(
+                                    ApiCall.to("/v1/restate/later-backfills")
+                                            .between(span.startS(), span.endS())
+                                            .with("with", sound.getKey()),
+                                    reply -> ended.run());
+                        },
+                        ended);
+    }
+
+    private ApiCall dated(String path, Window span) {
+        return ApiCall.to(path)
+                .between(span.startS(), span.endS())
+                .with("log_time", Instant.ofEpochSecond(simulation.referee.decisions.timeS()));
+    }
+
+    /** The command sends it only once. */
+    private void restate(Window span) {
+        String version = world.oneOf(List.copyOf(
+                        simulation.referee.decisions.state().config().builds().keySet()))
+                .replace("+trial", "");
+        boolean dryRun = world.chance(0.05);
+        ApiCall call = dated("/v1/restate", span).with("with", version).with("dry_run", dryRun);
+        Node node = world.oneOf(simulation.cluster.nodes);
+        node.machine.after(world.hopMs(), () -> {
+            Build build = node.builds().get(version);
+            if (build == null || dryRun) {
+                node.handle(call, reply -> {});
+                return;
+            }
+            Restatements.Attempt attempt = simulation.referee.books.restatements.began(span, version, build.settings());
+            world.note(node.machine.name + " restates " + span + " with " + build);
+            node.machine.onStart(emptyDisk -> attempt.inDoubt());
+            node.handle(call, reply -> ended(attempt, span, reply));
+        });
+    }
+
+    private void ended(Restatements.Attempt attempt, Window span, ApiCall.Reply reply) {
+        world.note("restating " + span + ": "
+                + (reply.isOk() ? reply.json().required("adjustments") + " adjustments" : reply));
+        if (reply.isOk()) {
+            List<String> leftOut = new ArrayList<>();
+            reply.json().required("left_out").forEach(window -> leftOut.add(window.asText()));
+            attempt.done(leftOut);
+        } else if (reply.status() == REFUSED) {
+            attempt.refused();
+        } else {
+            attempt.inDoubt();
+            failed.add(span);
+        }
+    }
+}

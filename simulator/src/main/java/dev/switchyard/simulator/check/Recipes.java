@@ -1,0 +1,83 @@
+package dev.switchyard.simulator.check;
+
+import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Which builds may bill a backfill into a window that has not been restated, by the manual's rules and control's log alone. */
+record Recipes(Decisions decisions) {
+    /** What these builds make of an event; at least one. */
+    static Outcomes billed(Usage event, Collection<Map<String, String>> jobs) {
+        return jobs.stream()
+                .map(job -> Outcomes.exactly(Expected.rowsOf(List.of(event), job)))
+                .reduce(Outcomes::or)
+                .orElseThrow();
+    }
+
+    /** @param byMs recomputes that the ledger had reached by then must have put it right */
+    Outcomes backfill(Usage event, Window window, long byMs) {
+        Epoch epoch = decisions.epochOf(window);
+        String owner = epoch.owner(Partitioner.bucket(event.identity().tenant()));
+        Set<Map<String, String>> own = ownersJobs(owner, window, byMs);
+        GuardTerms guard = epoch.guard();
+        if (guard == null || !guard.candidate().equals(owner)) {
+            return billed(event, own);
+        }
+        Outcomes base = billed(event, decisions.builds.jobsOf(guard.base(), null));
+        Outcomes either = base.or(billed(event, own));
+        if (decisions.builds.guardOf(epoch) == null || guard.tolerancePercent() > 0 || isRetired(guard.base())) {
+            return either;
+        }
+        return base.where(series -> !guard.expectDiff().contains(series.meter()))
+                .plus(either.where(series -> guard.expectDiff().contains(series.meter())));
+    }
+
+    /** Its builds from the window's last recompute on, and those that stand in for them. */
+    private Set<Map<String, String>> ownersJobs(String owner, Window window, long byMs) {
+        LedgerOrder last = recomputes(owner, window)
+                .filter(each -> each.replacedAtMs < byMs && !each.cutShort)
+                .map(each -> each.order)
+                .filter(order -> order.reach() != null && (order.reach().whole() || order.replays(window.startS())))
+                .filter(order -> !order.repairsOnly())
+                // A window that had no event at the hold is not among those that it missed.
+                .filter(order -> !Sealing.covers(
+                        order.sealedS(), window, decisions.state().timeline().routing(), decisions.state().settings))
+                .reduce((older, newer) -> newer)
+                .orElse(null);
+        Set<Map<String, String>> jobs =
+                new HashSet<>(decisions.builds.jobsOf(owner, last == null ? null : last.build()));
+        recomputes(owner, window)
+                .flatMap(each -> Stream.ofNullable(each.order.like()))
+                .forEach(model -> jobs.addAll(decisions.builds.jobsOf(model, null)));
+        if (isRetired(owner)) {
+            decisions.bases().forEach(base -> jobs.addAll(decisions.builds.jobsOf(base, null)));
+        }
+        return jobs;
+    }
+
+    boolean mayBeRecomputed(Window window) {
+        return decisions.epochOf(window).owners().keySet().stream()
+                .anyMatch(owner -> recomputes(owner, window).findAny().isPresent());
+    }
+
+    private Stream<Recompute> recomputes(String owner, Window window) {
+        return decisions.builds.history().stream()
+                .filter(each -> each.order.kind() == LedgerOrder.Kind.REPLACE
+                        && each.order.version().equals(owner)
+                        && each.missed != null
+                        && !each.missed.contains(window));
+    }
+
+    private boolean isRetired(String version) {
+        return !decisions.state().config().builds().containsKey(version);
+    }
+}

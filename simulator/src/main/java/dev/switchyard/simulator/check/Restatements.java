@@ -1,0 +1,146 @@
+package dev.switchyard.simulator.check;
+
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.world.World;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The restatements that operators have asked for, and what they were told. It knows nothing of how the ledger keeps them. */
+public final class Restatements {
+    /** One request, from its arrival at a node. */
+    public final class Attempt {
+        final String version;
+        final Map<String, String> job;
+        private final long beganMs = world.nowMs();
+
+        /** Until it is done, also the wider ones that it may have taken. */
+        private List<Window> spans;
+
+        private long endedMs = Long.MAX_VALUE;
+        private boolean done;
+        private boolean onlyBackfills;
+
+        private Attempt(Window asked, String version, Map<String, String> job) {
+            this.version = version;
+            this.job = job;
+            spans = widenings(asked);
+        }
+
+        /** @param leftOut the windows that it reports to lie only partly in its span */
+        public void done(Collection<String> leftOut) {
+            spans = List.of(cutBy(spans.get(0))
+                    .filter(cut -> !leftOut.contains(cut.toString()))
+                    .reduce(spans.get(0), Restatements::covering));
+            done = true;
+            endedMs = world.nowMs();
+        }
+
+        /** It was told that nothing has changed. */
+        public void refused() {
+            attempts.remove(this);
+        }
+
+        /** It has failed, or its node has crashed. Any part of it may be recorded. */
+        public void inDoubt() {
+            endedMs = Math.min(endedMs, world.nowMs());
+        }
+
+        boolean mayOverlap(Window window) {
+            return spans.stream().anyMatch(span -> span.startS() < window.endS() && window.startS() < span.endS());
+        }
+
+        boolean mayCover(Window window) {
+            return spans.stream().anyMatch(span -> holds(span, window));
+        }
+
+        boolean isCertainFor(During read) {
+            return done && endedMs < read.beganMs();
+        }
+    }
+
+    /** A restatement that has wholly taken effect. */
+    record Applied(Window span, Map<String, String> job) {}
+
+    private final World world;
+    private final Settings settings;
+    private final List<Attempt> attempts = new ArrayList<>();
+
+    Restatements(World world, Settings settings) {
+        this.world = world;
+        this.settings = settings;
+    }
+
+    public Attempt began(Window span, String version, Map<String, String> job) {
+        Attempt attempt = new Attempt(span, version, job);
+        attempts.add(attempt);
+        return attempt;
+    }
+
+    /** For {@code restate --later-backfills}, which changes no total. */
+    public void handedOver(Window span, String version, Map<String, String> job) {
+        began(span, version, job).onlyBackfills = true;
+    }
+
+    /** Those that may have touched the span by then. */
+    List<Attempt> touching(Window span, long byMs) {
+        return attempts.stream()
+                .filter(attempt -> attempt.beganMs <= byMs && attempt.mayOverlap(span))
+                .toList();
+    }
+
+    /** Each order in which restatements of the span can have taken effect for a read. One that is in doubt counts wholly or not at all. */
+    Stream<List<Applied>> orders(Window span, During read) {
+        return orders(
+                        touching(span, read.endedMs()).stream()
+                                .filter(each -> !each.onlyBackfills)
+                                .toList(),
+                        read)
+                .distinct();
+    }
+
+    private static Stream<List<Applied>> orders(List<Attempt> left, During read) {
+        if (left.isEmpty()) {
+            return Stream.of(List.of());
+        }
+        return left.stream()
+                .filter(first -> left.stream().noneMatch(other -> other.endedMs < first.beganMs))
+                .flatMap(first -> orders(
+                                left.stream()
+                                        .filter(other -> !other.equals(first))
+                                        .toList(),
+                                read)
+                        .distinct()
+                        .flatMap(later -> Stream.concat(
+                                first.isCertainFor(read) ? Stream.empty() : Stream.of(later),
+                                first.spans.stream()
+                                        .map(span -> Stream.concat(
+                                                        Stream.of(new Applied(span, first.job)), later.stream())
+                                                .toList()))));
+    }
+
+    private List<Window> widenings(Window asked) {
+        List<Window> all = new ArrayList<>(List.of(asked));
+        cutBy(asked).forEach(cut -> List.copyOf(all).forEach(span -> all.add(covering(span, cut))));
+        return all.stream().distinct().toList();
+    }
+
+    private Stream<Window> cutBy(Window span) {
+        return settings.windowsS().stream()
+                .flatMap(sizeS ->
+                        Stream.of(Window.containing(sizeS, span.startS()), Window.containing(sizeS, span.endS() - 1)))
+                .filter(window -> !holds(span, window));
+    }
+
+    private static Window covering(Window one, Window other) {
+        long fromS = Math.min(one.startS(), other.startS());
+        return new Window(Math.max(one.endS(), other.endS()) - fromS, fromS);
+    }
+
+    static boolean holds(Window span, Window window) {
+        return span.startS() <= window.startS() && window.endS() <= span.endS();
+    }
+}

@@ -1,0 +1,137 @@
+package dev.switchyard.simulator.check;
+
+import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tenant's right totals, as a read finds them if restatements took effect in one certain order: each window's recipe over
+ * its events, plus its base.
+ *
+ * @param recomputedByMs the recomputes that the ledger had reached by then count
+ * @param hasAllConfirmed whether each backfill counts that was confirmed before the read
+ * @param base the same for the backup that the cluster was restored from
+ */
+record RightTotals(
+        Books books,
+        String tenant,
+        During read,
+        long recomputedByMs,
+        boolean hasAllConfirmed,
+        List<Restatements.Applied> restated,
+        @Nullable RightTotals base) {
+
+    /** One for each order that is possible, in this cluster and those before it. */
+    static Stream<RightTotals> all(Books books, String tenant, Window span, During read) {
+        return all(books, tenant, span, read, read.endedMs(), true);
+    }
+
+    private static Stream<RightTotals> all(
+            Books books, String tenant, Window span, During read, long recomputedByMs, boolean hasAllConfirmed) {
+        Books.Backup backup = books.restoredFrom;
+        return books.restatements
+                .orders(span, read)
+                .flatMap(order -> (backup == null
+                                ? Stream.of((RightTotals) null)
+                                : all(
+                                        backup.books(),
+                                        tenant,
+                                        span,
+                                        backup.taken(),
+                                        backup.taken().beganMs(),
+                                        backup.logsAnswered()))
+                        .map(base ->
+                                new RightTotals(books, tenant, read, recomputedByMs, hasAllConfirmed, order, base)));
+    }
+
+    /** As a part of a period, which takes an incomplete window from the smaller ones in it unless a recompute would be lost. */
+    Outcomes inPeriod(Window window) {
+        if (base != null && books.isInBackup(window)) {
+            return base.inPeriod(window).plus(own(window));
+        }
+        if (base == null || books.parts(window).isEmpty() || !books.isIncomplete.test(window)) {
+            return byItself(window);
+        }
+        Outcomes fromParts = books.parts(window).stream().map(this::inPeriod).reduce(Outcomes.EMPTY, Outcomes::plus);
+        Outcomes whole = baseOfParts(window).plus(own(window));
+        Outcomes alone = hasPartInBackup(window) ? whole : whole.or(byItself(window));
+        boolean partsRestated = restated.stream().anyMatch(each -> overlaps(each.span(), window));
+        boolean partsStand = partsRestated || hasPartInBackup(window);
+        return partsStand && !books.recipes.mayBeRecomputed(window) ? fromParts : fromParts.or(alone);
+    }
+
+    /** Its own rows and adjustments, whatever the smaller ones in it have. */
+    Outcomes byItself(Window window) {
+        if (base == null) {
+            return own(window);
+        }
+        return (books.isInBackup(window) ? base.byItself(window) : base.backfillsAlone(window)).plus(own(window));
+    }
+
+    private Outcomes baseOfParts(Window window) {
+        if (base == null) {
+            return Outcomes.EMPTY;
+        }
+        return books.isInBackup(window)
+                ? base.inPeriod(window)
+                : books.parts(window).isEmpty()
+                        ? base.backfillsAlone(window)
+                        : books.parts(window).stream().map(this::baseOfParts).reduce(Outcomes.EMPTY, Outcomes::plus);
+    }
+
+    /** All that a backup has of a window that had not sealed. */
+    private Outcomes backfillsAlone(Window window) {
+        return (base == null ? Outcomes.EMPTY : base.backfillsAlone(window)).plus(backfills(window, null));
+    }
+
+    /** What this cluster has accepted. */
+    private Outcomes own(Window window) {
+        Map<String, String> job = restated.stream()
+                .filter(each -> Restatements.holds(each.span(), window))
+                .reduce((older, newer) -> newer)
+                .map(Restatements.Applied::job)
+                .orElse(null);
+        Outcomes inTime = job == null
+                ? books.sealedRows(window, tenant)
+                : Outcomes.exactly(Expected.rowsOf(books.eventsOf(window, tenant), job));
+        return inTime.plus(backfills(window, job));
+    }
+
+    /** @param restatedWith null if the window was not restated */
+    private Outcomes backfills(Window window, @Nullable Map<String, String> restatedWith) {
+        Outcomes all = Outcomes.EMPTY;
+        for (Books.Backfill backfill : books.backfillsOf(window, tenant)) {
+            if (backfill.loggedMs <= read.endedMs()) {
+                Outcomes billed = billed(backfill.event, window, restatedWith);
+                all = all.plus(
+                        hasAllConfirmed && backfill.confirmedMs < read.beganMs() ? billed : billed.or(Outcomes.EMPTY));
+            }
+        }
+        return all;
+    }
+
+    /** A restatement that is in doubt may have taken the window's backfills over, though it has changed nothing else. */
+    private Outcomes billed(Usage event, Window window, @Nullable Map<String, String> restatedWith) {
+        List<Map<String, String>> jobs = new ArrayList<>();
+        for (Restatements.Attempt attempt : books.restatements.touching(window, read.endedMs())) {
+            if (attempt.mayCover(window) && !attempt.isCertainFor(read)) {
+                jobs.add(attempt.job);
+            }
+        }
+        Outcomes usual = restatedWith == null
+                ? books.recipes.backfill(event, window, recomputedByMs)
+                : Recipes.billed(event, List.of(restatedWith));
+        return jobs.isEmpty() ? usual : usual.or(Recipes.billed(event, jobs));
+    }
+
+    private boolean hasPartInBackup(Window window) {
+        return books.parts(window).stream().anyMatch(part -> books.isInBackup(part) || hasPartInBackup(part));
+    }
+
+    private static boolean overlaps(Window one, Window other) {
+        return one.startS() < other.endS() && other.startS() < one.endS();
+    }
+}
