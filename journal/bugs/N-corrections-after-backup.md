@@ -1,0 +1,13 @@
+# Corrections after a backup vanish with no flag
+
+**Found by** a model, by reading.
+
+**How it shows.** A cluster backfills or restates a sealed window after its last backup, and is lost. The restored one invoices that window as it was, and calls it sealed.
+
+**In a planned move** this was a bug, and is fixed: a [closed cluster](../planned-move.md) takes no backfill and begins no restatement. So are [backfills that waited](W7-restore-hides-waiting-backfills.md) when the backup was taken.
+
+**After a loss** it stays. Any sealed window can be corrected at any time, and the only record of that went with the cluster. A true flag would be on every restored window, so every restored invoice would need `--allow-incomplete`,
+and the flag would no longer pick out the windows that are known to lack something. `restore` now says from what time corrections are missing, and the manual says to back up after each.
+A PostgreSQL sink that had copied them keeps them in `superseded_adjustments`, with a warning. Only a copy that is written as corrections are made could close this.
+
+**Test.** `FenceTest.aClosedClusterEndsAnOperatorsRestatementAndBeginsNoneUntilItIsOpenAgain`.
