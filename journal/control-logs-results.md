@@ -14,7 +14,9 @@
 | The whole state | Retired versions stay, and 32 with the largest settings would pass the 4 MiB of an entry, and control would stop for good. |
 | **A typed difference** | The config and the roster with only the items that differ, and the new epochs, notes and answers. |
 
-A typed difference can forget a field. So the leader replays each decision on a copy, and throws unless that equals the draft.
+A typed difference can forget a field. So the leader replays each decision on a copy, and unless that equals the draft it logs the changes as failed. It first threw there, which would have stopped one leader after another.
+
+With its copies and that check, a `deploy` takes the leader 27 µs and 775 bytes in a new cluster. With 960 nodes, 5,000 tokens and a full trail it takes 3.9 ms and 20 KB (medians of 200, on a busy machine).
 
 Ticks and jar chunks are facts, and stay entries of their own. A tick used to drop unused jars, which is a rule, so the leader now proposes that.
 

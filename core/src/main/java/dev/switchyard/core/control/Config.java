@@ -139,7 +139,7 @@ public record Config(
     }
 
     /** At the same revision, for a {@link ConfigPatch}. */
-    Config holding(List<JobVersion> otherVersions, Map<String, Grant> otherTokens) {
-        return new Config(revision, otherVersions, ramp, retention, otherTokens, lateUses, keptBuilds);
+    Config holding(List<JobVersion> otherVersions, Map<String, Grant> otherTokens, Map<String, Build> otherKept) {
+        return new Config(revision, otherVersions, ramp, retention, otherTokens, lateUses, otherKept);
     }
 }

@@ -8,18 +8,21 @@ import java.util.Map;
 /**
  * What has changed in the config. Thousands of tokens and retired versions would not fit into one entry.
  *
- * @param changes the newer config, with only the versions and tokens that differ
+ * @param changes the newer config, with only the versions, tokens and kept builds that differ
  */
-public record ConfigPatch(Config changes, List<String> removedVersions, List<String> removedTokens) {
+public record ConfigPatch(
+        Config changes, List<String> removedVersions, List<String> removedTokens, List<String> removedBuilds) {
     static ConfigPatch between(Config older, Config newer) {
         return new ConfigPatch(
                 newer.holding(
                         newer.versions().stream()
                                 .filter(version -> !version.equals(older.version(version.name())))
                                 .toList(),
-                        MapPatches.differing(older.tokens(), newer.tokens())),
+                        MapPatches.differing(older.tokens(), newer.tokens()),
+                        MapPatches.differing(older.keptBuilds(), newer.keptBuilds())),
                 MapPatches.removed(byName(older.versions()), byName(newer.versions())),
-                MapPatches.removed(older.tokens(), newer.tokens()));
+                MapPatches.removed(older.tokens(), newer.tokens()),
+                MapPatches.removed(older.keptBuilds(), newer.keptBuilds()));
     }
 
     Config appliedTo(Config older) {
@@ -27,7 +30,9 @@ public record ConfigPatch(Config changes, List<String> removedVersions, List<Str
         versions.putAll(byName(changes.versions()));
         removedVersions.forEach(versions::remove);
         return changes.holding(
-                List.copyOf(versions.values()), MapPatches.overlaid(older.tokens(), changes.tokens(), removedTokens));
+                List.copyOf(versions.values()),
+                MapPatches.overlaid(older.tokens(), changes.tokens(), removedTokens),
+                MapPatches.overlaid(older.keptBuilds(), changes.keptBuilds(), removedBuilds));
     }
 
     private static Map<String, JobVersion> byName(List<JobVersion> versions) {

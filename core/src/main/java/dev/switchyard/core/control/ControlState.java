@@ -159,21 +159,29 @@ public final class ControlState {
 
     /** What the rules make of the changes, once the basis's ticks have come; null if nothing. This state stays as it is. */
     public @Nullable Decision decide(Decision.Basis basis, List<Change> changes) {
-        ControlState before = new ControlState(settings, contents());
-        basis.ticksS().forEach(tickS -> before.replay(new ControlEntry.Tick(tickS)));
-        ControlState draft = new ControlState(settings, before.contents());
+        ControlState draft = after(basis);
         changes.forEach(draft::apply);
-        if (draft.contents().equals(before.contents())) {
+        ControlState replica = after(basis);
+        if (draft.contents().equals(replica.contents())) {
             return null;
         }
-        Decision decision = draft.differenceFrom(before, basis);
-        before.replay(decision);
+        Decision decision = draft.differenceFrom(replica, basis);
+        replica.replay(decision);
         draft.decisions++;
         draft.trimTrail();
-        if (!draft.contents().equals(before.contents())) {
-            throw new IllegalStateException("the rules have changed something that a decision does not carry");
+        if (draft.contents().equals(replica.contents())) {
+            return decision;
         }
-        return decision;
+        // To throw would stop this leader, and then each one that is asked next.
+        ControlState failed = after(basis);
+        changes.forEach(change -> new Rules(failed).fail(change, "its rule changes what a decision does not carry"));
+        return failed.differenceFrom(after(basis), basis);
+    }
+
+    private ControlState after(Decision.Basis basis) {
+        ControlState copy = new ControlState(settings, contents());
+        basis.ticksS().forEach(tickS -> copy.replay(new ControlEntry.Tick(tickS)));
+        return copy;
     }
 
     private Decision differenceFrom(ControlState before, Decision.Basis basis) {

@@ -25,16 +25,19 @@ final class Rules {
             follow(change);
         } catch (RuntimeException failure) {
             undo.run();
-            String why = failure instanceof Refusal refusal ? refusal.reason() : failure.toString();
-            if (change instanceof Change.Order order) {
-                state.remember(order.request().id(), Outcome.refused("control failed, and changed nothing: " + why));
-            }
-            String detail = change.getClass().getSimpleName() + ": " + why;
-            // A leader proposes an automatic change again for as long as it is called for.
-            if (state.trail.isEmpty()
-                    || !state.trail.get(state.trail.size() - 1).detail().equals(detail)) {
-                state.note("(cluster)", ControlState.VOID, detail, null);
-            }
+            fail(change, failure instanceof Refusal refusal ? refusal.reason() : failure.toString());
+        }
+    }
+
+    void fail(Change change, String why) {
+        if (change instanceof Change.Order order) {
+            state.remember(order.request().id(), Outcome.refused("control failed, and changed nothing: " + why));
+        }
+        String detail = change.getClass().getSimpleName() + ": " + why;
+        // A leader proposes an automatic change again for as long as it is called for.
+        if (state.trail.isEmpty()
+                || !state.trail.get(state.trail.size() - 1).detail().equals(detail)) {
+            state.note("(cluster)", ControlState.VOID, detail, null);
         }
     }
 

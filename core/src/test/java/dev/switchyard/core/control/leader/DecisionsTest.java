@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
+import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Decision;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
@@ -93,6 +94,16 @@ class DecisionsTest {
         rig.state.replay(second);
         assertThat(rig.buckets("v2").size()).isEqualTo(2048);
         assertThat(rig.state.config().lateUses()).isEmpty();
+    }
+
+    @Test
+    void aRuleThatChangesWhatNoDecisionCarriesFailsAndTheLeaderGoesOn() {
+        long beforeS = rig.state.timeS();
+        rig.leader.propose(new Change.Tick(beforeS + 100));
+        rig.commit();
+        assertThat(rig.state.timeS()).isEqualTo(beforeS);
+        assertThat(rig.state.trail(Long.MAX_VALUE, 1).get(0).action()).isEqualTo(ControlState.VOID);
+        rig.done(STEP);
     }
 
     @Test
