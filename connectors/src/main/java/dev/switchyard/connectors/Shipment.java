@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Events that are sent together. One that could not be decoded keeps its place, and is refused as invalid. */
 public final class Shipment {
@@ -54,7 +55,7 @@ public final class Shipment {
         return valid.size() + problems.size();
     }
 
-    private Receipt receipt(BatchResult result) {
+    Receipt receipt(BatchResult result) {
         List<Setback> setbacks = new ArrayList<>();
         int sent = 0;
         for (int index = 0; index < size(); index++) {
@@ -73,6 +74,9 @@ public final class Shipment {
         Tally tally = new Tally(
                 result.count(Verdict.ACCEPTED),
                 result.count(Verdict.DUPLICATE),
+                IntStream.range(0, result.size())
+                        .filter(event -> result.verdict(event) == Verdict.DUPLICATE && result.wasInDoubt(event))
+                        .count(),
                 result.count(Verdict.ADJUSTED),
                 setbacks.size() - unknown,
                 unknown);

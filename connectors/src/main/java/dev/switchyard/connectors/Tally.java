@@ -3,14 +3,19 @@ package dev.switchyard.connectors;
 import dev.switchyard.cli.Text;
 import java.util.Locale;
 
-/** How many events got each verdict. */
-public record Tally(long accepted, long duplicate, long adjusted, long refused, long unknown) {
-    public static final Tally NONE = new Tally(0, 0, 0, 0, 0);
+/**
+ * How many events got each verdict.
+ *
+ * @param retried of the duplicates, those that the client had sent again after it got no answer. Its first attempt may be what counted.
+ */
+public record Tally(long accepted, long duplicate, long retried, long adjusted, long refused, long unknown) {
+    public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0);
 
     public Tally plus(Tally more) {
         return new Tally(
                 accepted + more.accepted,
                 duplicate + more.duplicate,
+                retried + more.retried,
                 adjusted + more.adjusted,
                 refused + more.refused,
                 unknown + more.unknown);
@@ -24,10 +29,11 @@ public record Tally(long accepted, long duplicate, long adjusted, long refused, 
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%s: %,d accepted, %,d duplicate, %s%,d refused, %,d unknown",
+                "%s: %,d accepted, %,d duplicate%s, %s%,d refused, %,d unknown",
                 Text.count(total(), "event"),
                 accepted,
                 duplicate,
+                retried == 0 ? "" : String.format(Locale.ROOT, " (%,d on a retry, so perhaps of themselves)", retried),
                 adjusted == 0 ? "" : String.format(Locale.ROOT, "%,d adjusted, ", adjusted),
                 refused,
                 unknown);
