@@ -55,7 +55,10 @@ Volumes on disk beyond what can be swept bound it too. If that is shorter than t
 
 ## Cost
 
-While identities fit in memory, an event takes the same path as before.
+While identities fit in memory, an event takes the same path as before. `bench --load bare --rate 200000 --seconds 20 --ramp none`, with `--remember 24h`, twice each in turn on a busy machine:
+0.4 took 3.59 and 3.47 CPU-seconds a million events, and this 3.38 and 3.44, with an ack p99 of 71 to 75 ms in all four. That is no difference. Past the memory, a sweep costs what it did.
+
+A cluster of 0.4 with room for 2 million identities, at 10,000 events/s, was upgraded. It started with `--remember 2m`, of the 200 s that would fill it.
 
 ## What is left
 

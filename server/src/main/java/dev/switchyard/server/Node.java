@@ -35,6 +35,7 @@ import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.metrics.FinalityProbe;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.partition.IdentityCounts;
+import dev.switchyard.server.partition.IdentityRoutes;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.WarmUp;
 import dev.switchyard.server.runtime.BootFolder;
@@ -247,6 +248,7 @@ public final class Node implements AutoCloseable {
         routes.addAll(keep(new RestateRoute(settings, control, control::seenLogTimeS, ledger, caller, readers.bulk()))
                 .routes());
         routes.add(new LateBilling(ingest.refusals(), ingest.gateway()::backfill).route());
+        routes.addAll(new IdentityRoutes(config.charter(), partitions, caller).serve(peerPort));
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
         routes.add(new AdjustedRowsRoute(ledger, settings).route(reads));

@@ -97,10 +97,10 @@ class KeepingDataTest {
         try (TestCluster fresh = TestCluster.awaitingRestore(settings(1)).start()) {
             fresh.done("restore", file, "--nothing-lost");
             JsonNode sent =
-                    fresh.run("send", held, "--backfill", "--json").exits(1).json();
+                    fresh.run("send", held, "--backfill", "--json").exits(0).json();
 
             assertThat(sent.get("adjusted").asInt()).isEqualTo(TENANTS);
-            assertThat(sent.get("refused").asInt()).isEqualTo(TENANTS);
+            assertThat(sent.get("duplicate").asInt()).isEqualTo(TENANTS);
             JsonNode usage = new HttpUser(fresh.api())
                     .get(HttpUser.usagePath("tenant-7", 2, counted.startS(), counted.endS() + 2));
             assertThat(usage.at("/adjusted_totals/0/count").asInt()).isEqualTo(2);

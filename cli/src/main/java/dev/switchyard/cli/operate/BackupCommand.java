@@ -50,6 +50,7 @@ public final class BackupCommand extends ClusterCommand {
 
     private BackupParser written = new BackupParser();
     private long fetched;
+    private long identities;
 
     private record Result(
             String file,
@@ -59,6 +60,7 @@ public final class BackupCommand extends ClusterCommand {
             long fetched,
             int unsealed,
             boolean closed,
+            long identities,
             long bytes) {}
 
     @Override
@@ -136,10 +138,13 @@ public final class BackupCommand extends ClusterCommand {
                             api.get("/v1/backup", Start.class).history().keptFromS(),
                             leavesLate),
                     draft);
+            if (BackupFile.carriesIdentities(start)) {
+                identities = IdentityBackup.append(api, written.offset(), draft);
+            }
         });
     }
 
-    private int report(Start start, boolean leavesLate) {
+    private int report(Start start, boolean leavesLate) throws IOException {
         if (leavesLate) {
             out.note("The late list has unbilled events, or could not be read, and no backup holds it."
                     + " Before a planned move, run `late bill` while the cluster is open, and back up again.");
@@ -157,7 +162,8 @@ public final class BackupCommand extends ClusterCommand {
                 fetched,
                 start.unsealed(),
                 Boolean.TRUE.equals(start.closed()),
-                written.offset());
+                identities,
+                Files.size(file));
         return out.result(
                 result,
                 "Saved %d sealed windows (%d new) as of %s to %s.%n%s"
@@ -177,7 +183,7 @@ public final class BackupCommand extends ClusterCommand {
 
     private static String lacking(Start start) {
         if (start.unsealed() == 0 && Boolean.TRUE.equals(start.closed())) {
-            return "It holds every event, and the cluster stays closed. Restore it with --nothing-lost.";
+            return "It holds every event and the identities, and the cluster stays closed. Restore it with --nothing-lost.";
         }
         if (start.unsealed() == 0) {
             return "0 windows with events are not sealed yet: it holds every event that was accepted before it began.";

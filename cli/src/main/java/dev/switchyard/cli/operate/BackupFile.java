@@ -22,9 +22,15 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A backup file that has been read to its end and found whole. */
-record BackupFile(Start start, long windows, String sha256) {
+/**
+ * A backup file that has been read to its end and found whole.
+ *
+ * @param sha256 of its history, which is all but the identities
+ */
+record BackupFile(
+        Start start, long windows, String sha256, @Nullable IdentityTrailer identities) {
     /** Hands each record to the visitor as it is read, so the visitor's work counts only if this returns. */
     static BackupFile check(Path file, Consumer<BackupRecord> visitor) throws IOException {
         if (!Files.isRegularFile(file)) {
@@ -33,9 +39,10 @@ record BackupFile(Start start, long windows, String sha256) {
         BackupParser parser = new BackupParser();
         try (DigestInputStream in =
                 new DigestInputStream(Files.newInputStream(file), MessageDigest.getInstance("SHA-256"))) {
-            for (byte[] slice = in.readNBytes(RestoreSlice.MAX_BYTES);
-                    slice.length > 0;
-                    slice = in.readNBytes(RestoreSlice.MAX_BYTES)) {
+            IdentityTrailer identities = IdentityTrailer.of(file);
+            long historyBytes = identities == null ? Files.size(file) : identities.historyBytes();
+            for (long leftBytes = historyBytes; leftBytes > 0; leftBytes -= RestoreSlice.MAX_BYTES) {
+                byte[] slice = in.readNBytes((int) Math.min(RestoreSlice.MAX_BYTES, leftBytes));
                 parser.feed(Bytes.of(slice), record -> {
                     if (record instanceof Sealed sealed) {
                         sealed.byBucket();
@@ -46,13 +53,24 @@ record BackupFile(Start start, long windows, String sha256) {
             if (!parser.hasEnded()) {
                 throw new MalformedException("it is cut short, or is not a Switchyard backup");
             }
+            Start start = Objects.requireNonNull(parser.start());
+            if (identities != null) {
+                identities.forEach(piece -> {});
+            } else if (carriesIdentities(start)) {
+                throw new MalformedException("it is cut short: the identities that follow its history are missing");
+            }
             String sha256 = HexFormat.of().formatHex(in.getMessageDigest().digest());
-            return new BackupFile(Objects.requireNonNull(parser.start()), parser.windows(), sha256);
+            return new BackupFile(start, parser.windows(), sha256, identities);
         } catch (MalformedException e) {
             throw Failure.refused("cannot use " + file + ": " + e.getMessage() + " (at byte " + parser.offset() + ")");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** Any other backup may lack events that have an identity, whose resends must count. */
+    static boolean carriesIdentities(Start start) {
+        return Boolean.TRUE.equals(start.closed()) && start.unsealed() == 0;
     }
 
     /** Copies a file that is whole, with another first record. */

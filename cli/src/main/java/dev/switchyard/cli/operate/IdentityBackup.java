@@ -1,10 +1,13 @@
 package dev.switchyard.cli.operate;
 
+import dev.switchyard.cli.Failure;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.backup.IdentityTransfer.Page;
 import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -38,6 +41,12 @@ final class IdentityBackup {
     }
 
     private static Page page(ClusterApi api, int log, String query) {
-        return Page.decode(Bytes.of(api.getBytes("/v1/backup/identities?log=" + log + query)));
+        try {
+            return Page.decode(Bytes.of(api.getBytes("/v1/backup/identities?log=" + log + query)));
+        } catch (ApiException e) {
+            throw e.status() == HttpURLConnection.HTTP_FORBIDDEN
+                    ? Failure.refused("a closed cluster's backup holds its identities, which need an operator's token")
+                    : e;
+        }
     }
 }

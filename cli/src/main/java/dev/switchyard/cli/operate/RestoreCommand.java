@@ -162,17 +162,20 @@ public final class RestoreCommand extends ClusterCommand {
         }
     }
 
-    /** The last byte ends the restore and starts the windows' retention, which is therefore set before it. */
+    /** The last byte ends the restore and starts the windows' retention, so that is set, and the identities are sent, before it. */
     private RestoreProgress upload(Path source, BackupFile backup) throws IOException {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
         boolean begun = false;
         try (RandomAccessFile in = new RandomAccessFile(source.toFile(), "r")) {
-            long lastByte = in.length() - 1;
+            IdentityTrailer identities = source.equals(file) ? backup.identities() : null;
+            long lastByte = (identities == null ? in.length() : identities.historyBytes()) - 1;
             RestoreProgress progress = offer(api, backup, 0, new byte[0]);
             while (!progress.done()) {
                 long offset = progress.offset();
                 if (offset == lastByte) {
+                    begun = true;
                     keepAsLongAs(backup.start());
+                    carryIdentities(api, backup);
                 }
                 byte[] slice = new byte[(int) Math.max(1, Math.min(RestoreSlice.MAX_BYTES, lastByte - offset))];
                 in.seek(offset);
@@ -186,6 +189,20 @@ public final class RestoreCommand extends ClusterCommand {
             throw begun && !refused
                     ? Failure.unknown("the restore is part done; run it again with the same file: " + e.getMessage())
                     : e;
+        }
+    }
+
+    private void carryIdentities(ClusterApi api, BackupFile backup) throws IOException {
+        IdentityTrailer identities = backup.identities();
+        if (identities != null && clocksJumped) {
+            out.note("The identities are left out, so that the events of windows that are left out can be sent again.");
+        } else if (identities != null) {
+            new IdentityRestore(api, backup.sha256())
+                    .run(
+                            identities,
+                            backup.start().settings(),
+                            connect().status().settings(),
+                            out::note);
         }
     }
 

@@ -100,6 +100,10 @@ public record IdentityRoutes(Charter charter, Partitions partitions, GroupCaller
     }
 
     private Held hold(PartitionState state, DiskIdentityStore store) {
+        if (!state.routing().closed()) {
+            // The backup would have the identities of events that it lacks.
+            throw new RpcException(RpcException.Kind.FAILED, "the cluster is not closed to events");
+        }
         long index = state.allIdentitiesThrough();
         if (index < 0) {
             throw new RpcException(RpcException.Kind.FAILED, "the log's newest identities are not in its files yet");

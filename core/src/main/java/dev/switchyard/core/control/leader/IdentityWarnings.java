@@ -24,7 +24,10 @@ record IdentityWarnings(Retention retention, List<Heartbeat> beats, long logTime
 
     List<String> all() {
         List<String> warnings = new ArrayList<>();
-        first().map(this::describe).ifPresent(warnings::add);
+        // An older release's span is about to be fitted.
+        if (retention.rememberSetBy() != Retention.SetBy.OLDER_RELEASE) {
+            first().map(this::describe).ifPresent(warnings::add);
+        }
         if (retention.rememberSetBy() == Retention.SetBy.UPGRADE) {
             warnings.add("The upgrade shortened --remember to " + Durations.format(retention.rememberS())
                     + ", which is what the nodes could really keep. A later resend with a new time counts again."
