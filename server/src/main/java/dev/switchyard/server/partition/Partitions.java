@@ -221,7 +221,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
         machine.submit(events, isFull(partition) ? Intake.RESENDS_ONLY : intake, verdicts -> {
             heldBytes.addAndGet(-bytes);
-            if (verdicts.outcome() == Verdicts.Outcome.JUDGED) {
+            // A log that is full is not slow, and moving its leader would not help.
+            if (verdicts.outcome() == Verdicts.Outcome.JUDGED || verdicts.outcome() == Verdicts.Outcome.NO_ROOM) {
                 gauge.judged(Loop.nowMs() - askedMs);
             }
             reply.complete(verdicts);
