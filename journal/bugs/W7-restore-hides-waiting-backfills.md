@@ -14,6 +14,7 @@ Waiting for `--abandon` first: nothing else can be done about them.
 
 **Cost.** The leader reads each waiting entry once. Spans are by entry and bucket, and over 64 buckets become one span, so a sound invoice near by can be called incomplete.
 
-**Left.** A log that is down can have unrecorded backfills in buckets that are not held. They are lost [as later corrections are](N-corrections-after-backup.md). Files of 0.4 do not say what waited.
+**Left.** A log that does not answer can have unrecorded backfills in buckets that are not held. The simulator, which asks once, met that in 9 of 500 seeds. So `backup` asks again for 30 s, and then it and `restore` warn.
+Marking all of that log's buckets would make most tenants' whole history incomplete, in just the backup that a damaged cluster needs. Files of 0.4 do not say what waited.
 
 **Test.** `PlannedMoveTest.backfillsThatWaitedBehindAFailingOneMakeTheirTenantsRestoredInvoiceIncomplete`.

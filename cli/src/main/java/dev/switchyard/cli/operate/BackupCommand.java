@@ -1,6 +1,7 @@
 package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.Text;
 import dev.switchyard.cli.setup.PrivateFiles;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -35,6 +37,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class BackupCommand extends ClusterCommand {
     private static final Duration RECHECK = Duration.ofSeconds(1);
+    private static final Duration SILENT_LOG_PATIENCE = Duration.ofSeconds(30);
 
     @Parameters(paramLabel = "FILE", description = "It appears, or is replaced, only once it is whole.")
     private Path file = Path.of("");
@@ -68,7 +71,7 @@ public final class BackupCommand extends ClusterCommand {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
         // This comes first, so that whatever was billed off the list is in the file.
         boolean leavesLate = mayListLateEvents(api);
-        Start start = api.get("/v1/backup", Start.class);
+        Start start = startOnceLogsAnswer(api);
         if (!close) {
             save(api, start, leavesLate);
             return report(start, leavesLate);
@@ -87,6 +90,26 @@ public final class BackupCommand extends ClusterCommand {
                     "the file is not the last backup yet; run this again, or `reopen` the cluster: " + e.getMessage());
         }
         return report(start, leavesLate);
+    }
+
+    /** An election passes. If a log stays down, the history is worth saving without its word. */
+    private static Start startOnceLogsAnswer(ClusterApi api) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + SILENT_LOG_PATIENCE.toNanos();
+        while (true) {
+            Start start = api.get("/v1/backup", Start.class);
+            if (start.silentLogs() == 0 || System.nanoTime() - deadlineNs >= 0) {
+                return start;
+            }
+            Thread.sleep(RECHECK.toMillis());
+        }
+    }
+
+    static Optional<String> silence(Start start) {
+        return start.silentLogs() == 0
+                ? Optional.empty()
+                : Optional.of(
+                        "WARNING: " + Text.count(start.silentLogs(), "log") + " did not answer when the backup began."
+                                + " It may lack backfills that they had accepted, and cannot say whose.");
     }
 
     /** A closed cluster can put neither right. */
@@ -149,6 +172,7 @@ public final class BackupCommand extends ClusterCommand {
             out.note("The late list has unbilled events, or could not be read, and no backup holds it."
                     + " Before a planned move, run `late bill` while the cluster is open, and back up again.");
         }
+        silence(start).ifPresent(out::note);
         if (!start.waiting().isEmpty()) {
             out.note(
                     "Some accepted backfills are not adjustments yet. A cluster that is restored from this file calls their tenants' invoices incomplete.");

@@ -99,6 +99,7 @@ public final class RestoreCommand extends ClusterCommand {
             out.note("WARNING: restating had not finished for " + unfinished.describe()
                     + ". Exports and some tenants' usage wait there until you accept that with `restate --abandon`.");
         }
+        BackupCommand.silence(backup.start()).ifPresent(out::note);
         if (!nothingLost) {
             out.note(
                     "Backfills and restatements that the old cluster made after " + backup.takenAt()

@@ -38,6 +38,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -98,6 +99,24 @@ class BackupCommandsTest {
         progress = new RestoreProgress(false, 20, 0, 0, nowS, null);
         sliceStatus = status;
         assertThat(run("restore", file(0, nowS - 10))).as(said::toString).isEqualTo(exitCode);
+    }
+
+    @Test
+    void aBackupAsksAgainWhileALogIsSilentAndARestoreWarnsOfOneThatStayedSo() throws IOException {
+        Start heard = start(nowS - 3600, nowS);
+        Start silent = new Start(
+                "cluster", SETTINGS, heard.retention(), heard.history(), 0, 1, Unfinished.NONE, List.of(), 1, false);
+        AtomicInteger asked = new AtomicInteger();
+        node.removeContext("/v1/backup");
+        node.createContext("/v1/backup", call -> reply(call, 200, asked.getAndIncrement() == 0 ? silent : heard));
+
+        assertThat(run("backup", dir.resolve("patient"))).as(said::toString).isZero();
+        assertThat(said.toString()).doesNotContain("did not answer");
+
+        assertThat(run("restore", file(silent, Window.containing(60, nowS - 2000))))
+                .as(said::toString)
+                .isZero();
+        assertThat(said.toString()).contains("1 log did not answer");
     }
 
     @Test

@@ -32,6 +32,7 @@ public sealed interface BackupRecord {
      *     release that took the backup did not ask them
      * @param unfinished as of {@code adjustedThrough}
      * @param waiting the accepted backfills that it lacks, as far as is known
+     * @param silentLogs how many did not answer, and so may have had more of those
      * @param closed whether every log had been closed to events; null if the release that took it could not close any
      */
     record Start(
@@ -43,6 +44,7 @@ public sealed interface BackupRecord {
             @Nullable Integer logsAhead,
             Unfinished unfinished,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<WaitingBackfills> waiting,
+            int silentLogs,
             @Nullable Boolean closed)
             implements BackupRecord {
         public Start {
@@ -59,7 +61,7 @@ public sealed interface BackupRecord {
                 long adjustedThrough,
                 @Nullable Integer logsAhead,
                 Unfinished unfinished) {
-            this(clusterId, settings, retention, history, adjustedThrough, logsAhead, unfinished, List.of(), null);
+            this(clusterId, settings, retention, history, adjustedThrough, logsAhead, unfinished, List.of(), 0, null);
         }
 
         /** Of a history without adjustments, which no log is ahead of. */

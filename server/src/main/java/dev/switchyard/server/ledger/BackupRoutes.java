@@ -75,6 +75,7 @@ public final class BackupRoutes {
                 logsAhead,
                 cut.unfinished(),
                 waiting(dues, cut.cursors(), history.newest().timeS()),
+                (int) dues.stream().filter(Optional::isEmpty).count(),
                 history.newest().routing().closed()
                         && dues.stream()
                                 .allMatch(due -> due.filter(LogDue::closed).isPresent())));
