@@ -25,5 +25,9 @@ A resend of an event that counted is still a `duplicate`, so a sender can settle
 **What nearly went wrong.** A restore takes any epoch inside a large window as a sign that another build may have counted events there, and refuses backfills up to that window's end. The closing epoch always lies inside the
 last large window, so all that senders held for the rest of that hour would have been refused. `Routing.closesOrOpens` leaves it out.
 
+Closing also falls inside a small window with rows, and inside the lateness of earlier ones. The new cluster refused backfills of all that time as `may_have_counted`, so what senders were told to keep could not be billed.
+0.4 asked operators to stop at a boundary. Now that [identities come along](identities-in-a-move.md), each page of them says how far its log has forgotten, and the restore's last slice brings the latest of those times.
+Only earlier events are refused, as the old cluster would have. The time cannot be in the first record, since logs go on forgetting while the file is written.
+
 **What is left.** Senders wait until the largest open window has sealed, up to 75 minutes with the defaults, as in 0.4. A file cannot know of a later `reopen`, which says so. A file of 0.4 has no proof, and is taken on the operator's word as before,
 since a move is a way to upgrade.

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,8 +82,15 @@ class KeepingDataTest {
     void whatWasHeldDuringAPlannedMoveCanBeBackfilledAndNothingCountsTwice() throws IOException {
         file = folder.resolve("history.backup");
         Window counted;
+        Instant forgotten;
         try (TestCluster old = TestCluster.of(3, settings(1)).start()) {
             HttpUser user = new HttpUser(old.api());
+            forgotten = Instant.ofEpochSecond(user.sendNow("forgotten", TENANTS));
+            old.done("retention", "--remember", "1s");
+            TestCluster.await(
+                    "their identities are forgotten",
+                    () -> Stream.ofNullable(old.status().certainSince()).anyMatch(forgotten::isBefore));
+            old.done("retention", "--remember", "1h");
             counted = Window.containing(2, user.sendNow("first", TENANTS));
             user.awaitSealed(Window.containing(4, counted.endS()));
             old.done("backup", file, "--close");
@@ -92,18 +100,22 @@ class KeepingDataTest {
                 held.toFile(),
                 List.of(
                         HttpUser.events("held", TENANTS, Instant.ofEpochSecond(counted.endS())),
+                        HttpUser.events("held in the last window", TENANTS, Instant.ofEpochSecond(counted.startS())),
+                        HttpUser.events("forgotten", TENANTS, forgotten),
                         HttpUser.events("first", TENANTS, Instant.ofEpochSecond(counted.startS()))));
 
         try (TestCluster fresh = TestCluster.awaitingRestore(settings(1)).start()) {
             fresh.done("restore", file, "--nothing-lost");
             JsonNode sent =
-                    fresh.run("send", held, "--backfill", "--json").exits(0).json();
+                    fresh.run("send", held, "--backfill", "--json").exits(1).json();
 
-            assertThat(sent.get("adjusted").asInt()).isEqualTo(TENANTS);
-            assertThat(sent.get("duplicate").asInt()).isEqualTo(TENANTS);
+            assertThat(sent.get("adjusted").asInt()).isEqualTo(2 * TENANTS);
+            assertThat(sent.get("duplicate").asInt() + sent.get("refused").asInt())
+                    .isEqualTo(2 * TENANTS);
+            assertThat(sent.get("refused").asInt()).as("the forgotten ones").isBetween(1, TENANTS);
             JsonNode usage = new HttpUser(fresh.api())
                     .get(HttpUser.usagePath("tenant-7", 2, counted.startS(), counted.endS() + 2));
-            assertThat(usage.at("/adjusted_totals/0/count").asInt()).isEqualTo(2);
+            assertThat(usage.at("/adjusted_totals/0/count").asInt()).isEqualTo(3);
         }
     }
 

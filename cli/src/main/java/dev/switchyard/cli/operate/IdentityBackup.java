@@ -27,8 +27,11 @@ final class IdentityBackup {
             cursors.add(new Cursor(log, "", Long.MIN_VALUE));
         }
         long count = 0;
+        long forgottenThroughS = 0;
         for (Cursor cursor = cursors.poll(); cursor != null; cursor = cursors.poll()) {
             Page page = page(api, cursor.log, cursor.query);
+            // Logs go on forgetting meanwhile.
+            forgottenThroughS = Math.max(forgottenThroughS, page.forgottenThroughS());
             if (!page.next().isEmpty()) {
                 IdentityTrailer.writePiece(cursor.log, page.identities(), out);
                 count += page.identities().count();
@@ -36,7 +39,7 @@ final class IdentityBackup {
                         cursor.log, "&from=" + page.next(), page.identities().leftS()));
             }
         }
-        IdentityTrailer.writeFooter(historyBytes, logs, out);
+        IdentityTrailer.writeFooter(historyBytes, logs, forgottenThroughS, out);
         return count;
     }
 

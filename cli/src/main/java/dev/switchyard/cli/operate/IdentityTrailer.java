@@ -23,16 +23,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * piece   length:4 checksum:4 log identities
- * footer  a piece with only where the history ends:8 logs:8, then a mark
+ * footer  a piece with only where the history ends:8 logs:8 forgottenThroughS:8, then a mark
  * </pre>
  *
  * @param historyBytes where it begins
  * @param logs how many the old cluster had
+ * @param forgottenThroughS it has the identity of every counted event with a later time
  */
-record IdentityTrailer(Path file, long historyBytes, int logs) {
+record IdentityTrailer(Path file, long historyBytes, int logs, long forgottenThroughS) {
     private static final byte[] MARK = "switchyard identities\n".getBytes(UTF_8);
     private static final int HEAD_BYTES = 2 * Integer.BYTES;
-    private static final int FOOTER_BYTES = HEAD_BYTES + 2 * Long.BYTES + MARK.length;
+    private static final int FOOTER_BYTES = HEAD_BYTES + 3 * Long.BYTES + MARK.length;
     private static final int MAX_PIECE_BYTES = 16 << 20;
 
     /** @param position where it ends in the file */
@@ -42,8 +43,14 @@ record IdentityTrailer(Path file, long historyBytes, int logs) {
         write(identities.write(new Encoder().putVarint(log)).bytes(), out);
     }
 
-    static void writeFooter(long historyBytes, int logs, OutputStream out) throws IOException {
-        write(new Encoder().putFixed(historyBytes).putFixed(logs).bytes(), out);
+    static void writeFooter(long historyBytes, int logs, long forgottenThroughS, OutputStream out) throws IOException {
+        write(
+                new Encoder()
+                        .putFixed(historyBytes)
+                        .putFixed(logs)
+                        .putFixed(forgottenThroughS)
+                        .bytes(),
+                out);
         out.write(MARK);
     }
 
@@ -68,7 +75,7 @@ record IdentityTrailer(Path file, long historyBytes, int logs) {
             }
             in.seek(in.length() - FOOTER_BYTES);
             Decoder footer = read(in);
-            return new IdentityTrailer(file, footer.getFixed(), (int) footer.getFixed());
+            return new IdentityTrailer(file, footer.getFixed(), (int) footer.getFixed(), footer.getFixed());
         }
     }
 

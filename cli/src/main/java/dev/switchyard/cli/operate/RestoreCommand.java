@@ -61,6 +61,8 @@ public final class RestoreCommand extends ClusterCommand {
 
     private boolean leavesLate;
     private boolean clocksJumped;
+    /** Until the logs have the identities, any event may have counted. */
+    private long forgottenThroughS = Long.MAX_VALUE;
 
     private record Result(
             String clusterId,
@@ -204,12 +206,14 @@ public final class RestoreCommand extends ClusterCommand {
                             backup.start().settings(),
                             connect().status().settings(),
                             out::note);
+            forgottenThroughS = identities.forgottenThroughS();
         }
     }
 
     private RestoreProgress offer(ClusterApi api, BackupFile backup, long offset, byte[] slice) {
         String path = "/v1/restore?backup=" + backup.sha256() + "&offset=" + offset + "&nothing_lost=" + nothingLost
-                + "&clocks_jumped=" + clocksJumped + "&drop_late=" + dropLate;
+                + "&clocks_jumped=" + clocksJumped + "&drop_late=" + dropLate + "&forgotten_through="
+                + forgottenThroughS;
         return api.postRepeatable(path, slice, RestoreProgress.class);
     }
 

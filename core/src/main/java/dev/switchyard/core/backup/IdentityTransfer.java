@@ -22,17 +22,18 @@ public final class IdentityTransfer {
      *
      * @param logs how many the cluster has
      * @param next what to ask for next; empty after the last page, which has no identities
+     * @param forgottenThroughS no event whose identity the log has forgotten by now has a later time
      */
-    public record Page(int logs, String next, CarriedIdentities identities) {
+    public record Page(int logs, String next, long forgottenThroughS, CarriedIdentities identities) {
         public Bytes encode() {
             return identities
-                    .write(new Encoder().putVarint(logs).putString(next))
+                    .write(new Encoder().putVarint(logs).putString(next).putSigned(forgottenThroughS))
                     .bytes();
         }
 
         public static Page decode(Bytes bytes) {
             Decoder in = new Decoder(bytes);
-            return new Page(in.getInt(), in.getString(), CarriedIdentities.read(in));
+            return new Page(in.getInt(), in.getString(), in.getSigned(), CarriedIdentities.read(in));
         }
     }
 

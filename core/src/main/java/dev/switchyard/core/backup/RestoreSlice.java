@@ -13,6 +13,7 @@ import dev.switchyard.protocol.Encoder;
  * @param needsProof whether the file must bear that word out; false only in what releases up to 0.3 logged
  * @param dropLate whether the operator gives up the old cluster's unbilled late events, though nothing else is lost
  * @param sentS a log time by which the old cluster had stopped; 0 only in what releases up to 0.4 logged
+ * @param forgottenThroughS the logs have been given the identity of every counted event with a later time
  */
 public record RestoreSlice(
         String backup,
@@ -22,6 +23,7 @@ public record RestoreSlice(
         boolean needsProof,
         boolean dropLate,
         long sentS,
+        long forgottenThroughS,
         Bytes bytes) {
     public static final int MAX_BYTES = 1024 * 1024;
 
@@ -30,6 +32,7 @@ public record RestoreSlice(
     private static final int NEEDS_PROOF = 4;
     private static final int DROP_LATE = 8;
     private static final int DATED = 16;
+    private static final int WITH_IDENTITIES = 32;
 
     public RestoreSlice(
             String backup,
@@ -39,7 +42,11 @@ public record RestoreSlice(
             boolean dropLate,
             long sentS,
             Bytes bytes) {
-        this(backup, offset, nothingLost, clocksJumped, true, dropLate, Math.max(1, sentS), bytes);
+        this(backup, offset, nothingLost, clocksJumped, true, dropLate, Math.max(1, sentS), Long.MAX_VALUE, bytes);
+    }
+
+    public RestoreSlice withIdentitiesAfter(long timeS) {
+        return new RestoreSlice(backup, offset, nothingLost, clocksJumped, needsProof, dropLate, sentS, timeS, bytes);
     }
 
     /** If not, the command made some checks that the ledger makes now. */
@@ -48,14 +55,19 @@ public record RestoreSlice(
     }
 
     public Encoder write(Encoder out) {
+        boolean withIdentities = forgottenThroughS != Long.MAX_VALUE;
         out.putString(backup)
                 .putVarint(offset)
                 .putByte((nothingLost ? NOTHING_LOST : 0)
                         | (clocksJumped ? CLOCKS_JUMPED : 0)
                         | (needsProof ? NEEDS_PROOF : 0)
                         | (dropLate ? DROP_LATE : 0)
-                        | (isDated() ? DATED : 0));
-        return (isDated() ? out.putVarint(sentS) : out).putBytes(bytes);
+                        | (isDated() ? DATED : 0)
+                        | (withIdentities ? WITH_IDENTITIES : 0));
+        if (isDated()) {
+            out.putVarint(sentS);
+        }
+        return (withIdentities ? out.putVarint(forgottenThroughS) : out).putBytes(bytes);
     }
 
     public static RestoreSlice read(Decoder in) {
@@ -70,6 +82,7 @@ public record RestoreSlice(
                 (flags & NEEDS_PROOF) != 0,
                 (flags & DROP_LATE) != 0,
                 (flags & DATED) == 0 ? 0 : in.getVarint(),
+                (flags & WITH_IDENTITIES) == 0 ? Long.MAX_VALUE : in.getVarint(),
                 in.getBytes());
     }
 }

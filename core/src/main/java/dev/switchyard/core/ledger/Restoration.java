@@ -54,7 +54,7 @@ final class Restoration {
     private BackupParser parser = new BackupParser();
     private String backup = "";
     private boolean nothingLost;
-    /** No event with a later time is in the backup. */
+    /** No event with a later time is in the backup, unless the logs have its identity. */
     private long newestEventS = Long.MAX_VALUE;
 
     /** The log time at which the restore began; 0 if a release up to 0.4 began it. */
@@ -200,6 +200,11 @@ final class Restoration {
             if (start != null && !progress.group().isLedgerShard()) {
                 start.inherited().restoreTo(archive.adjustments.view().store());
             }
+            if (nothingLost && start != null && Boolean.TRUE.equals(start.closed())) {
+                // Closing falls inside a window with rows, and only identities tell its held events from its counted
+                // ones.
+                newestEventS = Math.min(newestEventS, slice.forgottenThroughS());
+            }
             // However old the file is, its windows get a whole retention here.
             archive.sealingTimes.restart(progress.timeS());
         }
@@ -241,7 +246,7 @@ final class Restoration {
                 && !Sealing.covers(order.sealedS(), window, routing, settings);
     }
 
-    /** An event with a later time has not counted here, nor in any earlier cluster. Only a proven backup can tell. */
+    /** An event with a later time has not counted in any earlier cluster, or its identity is here. Only a proven backup can tell. */
     long inheritedThroughS() {
         return newestEventS;
     }

@@ -48,7 +48,8 @@ public final class BackupRoutes {
                 Route.get("/v1/backup/adjustments", Access.READ_ALL, request -> page(request, adjustments::frames))
                         .withQuery("after", "through"),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
-                        .withQuery("backup", "offset", "nothing_lost", "clocks_jumped", "drop_late")
+                        .withQuery(
+                                "backup", "offset", "nothing_lost", "clocks_jumped", "drop_late", "forgotten_through")
                         .withBody(RestoreSlice.MAX_BYTES, 4L * RestoreSlice.MAX_BYTES));
     }
 
@@ -131,13 +132,14 @@ public final class BackupRoutes {
             throw new Problem(503, trouble == null ? "this node has not heard the log time lately" : trouble.message());
         }
         RestoreSlice slice = new RestoreSlice(
-                backup,
-                request.number("offset", 0, Long.MAX_VALUE, 0),
-                request.flag("nothing_lost"),
-                request.flag("clocks_jumped"),
-                request.flag("drop_late"),
-                link.timeline().timeS(),
-                request.body());
+                        backup,
+                        request.number("offset", 0, Long.MAX_VALUE, 0),
+                        request.flag("nothing_lost"),
+                        request.flag("clocks_jumped"),
+                        request.flag("drop_late"),
+                        link.timeline().timeS(),
+                        request.body())
+                .withIdentitiesAfter(request.number("forgotten_through", 0, Long.MAX_VALUE, Long.MAX_VALUE));
         return ledger.restore(slice).thenApply(progress -> {
             if (progress.refusal() != null) {
                 throw new Problem(409, progress.refusal());

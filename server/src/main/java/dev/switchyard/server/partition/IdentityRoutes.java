@@ -42,7 +42,7 @@ public record IdentityRoutes(Charter charter, Partitions partitions, GroupCaller
     private static final Duration PATIENCE = Duration.ofSeconds(8);
 
     /** What the slow read needs of the loop. */
-    private record Held(IdentitySnapshot files, List<KeySeeds> keys, long served, int logs) {}
+    private record Held(IdentitySnapshot files, List<KeySeeds> keys, long served, int logs, long forgottenThroughS) {}
 
     /** Also has this node answer for the logs that it leads. Only an operator may read, since a page has the cluster's key. */
     public List<Route> serve(RpcRegistry peerPort) {
@@ -112,19 +112,25 @@ public record IdentityRoutes(Charter charter, Partitions partitions, GroupCaller
         List<KeySeeds> keys =
                 Stream.concat(Stream.of(own), state.carriedKeys().stream()).toList();
         return new Held(
-                store.snapshot(index), keys, state.served(), state.routing().logs(charter.settings()));
+                store.snapshot(index),
+                keys,
+                state.served(),
+                state.routing().logs(charter.settings()),
+                store.forgottenThroughS());
     }
 
     private static Page page(Held held, Place from) {
         try (IdentitySnapshot files = held.files) {
             IdentityPage page = files.page(from);
             if (page == null) {
-                return new Page(held.logs, "", new CarriedIdentities(List.of(), 0, 0, Bytes.EMPTY));
+                return new Page(
+                        held.logs, "", held.forgottenThroughS, new CarriedIdentities(List.of(), 0, 0, Bytes.EMPTY));
             }
             return new Page(
                     held.logs,
                     HexFormat.of()
                             .formatHex(page.next().write(new Encoder()).bytes().copy()),
+                    held.forgottenThroughS,
                     new CarriedIdentities(
                             held.keys, page.keepThrough() - held.served, page.latestS(), page.fingerprints()));
         } catch (IOException e) {

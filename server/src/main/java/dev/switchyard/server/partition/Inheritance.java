@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Which events an earlier cluster may have counted. A backup holds no identities, so only their times can tell. */
+/** Which events an earlier cluster may have counted. Where their identities have not come along, only their times can tell. */
 public final class Inheritance {
     private final Charter charter;
     private final Supplier<Timeline> timeline;

@@ -293,7 +293,15 @@ class RestoreTest {
         leavesLate = true;
 
         standby.apply(new RestoreSlice(
-                "a", 0, false, false, true, false, 0, Bytes.of(withSealedHour().backup())));
+                "a",
+                0,
+                false,
+                false,
+                true,
+                false,
+                0,
+                Long.MAX_VALUE,
+                Bytes.of(withSealedHour().backup())));
         standby.restart();
 
         assertThat(standby.read(new Window(60, HOUR_S + 10_800)).origin()).isEqualTo(Origin.OWN);
@@ -354,7 +362,7 @@ class RestoreTest {
         byte[] ofOldRelease = old.backup();
         assertThat(fresh.restore(ofOldRelease, true).refusal()).contains("needs proof");
 
-        fresh.apply(new RestoreSlice("a", 0, true, false, false, false, 0, Bytes.of(ofOldRelease)));
+        fresh.apply(new RestoreSlice("a", 0, true, false, false, false, 0, Long.MAX_VALUE, Bytes.of(ofOldRelease)));
         assertThat(fresh.state.reads().restoreProgress().done())
                 .as("what an old release logged does as it did")
                 .isTrue();
