@@ -19,8 +19,17 @@ with one late event would retry for ever, the Kafka source would stop, and prese
 
 **Why `--give-up N` takes a number.** The counts never fall, so without an option a nightly job would fail for ever. A bare flag would hide the next loss. The number must be exact.
 
-**Cost.** In a flood, late events get `unknown` and are sent again. The bytes that a frozen peer may leave unanswered rose from 4 MiB to the size of the queue, or a large late request would never get all its verdicts.
+**Cost.** In a flood, late events get `unknown` and are sent again. So can part of one request that brings a node over 4 MiB of them: send again only those.
 `dropped` also counts events that were billed before their file went: a store cannot tell afterwards.
+
+**A wrong first try** let a peer leave 32 MiB unanswered, so that one large request would get all its verdicts. In a flood, copies then timed out after the work was done, and present events waited behind them.
+Now the limit is 4 MiB as before, and a run that no peer has room for is not written here either. Those two were not timed apart. With 150,000 late events a second offered to three nodes, on a busy shared machine:
+
+| | Verdicts a second | Present events' ack p99 |
+| --- | --- | --- |
+| 0.4, which did not keep all that it refused | 118,000 | 3.2 s |
+| The first try, three runs | 30,000 to 44,000 | 16 to 19 s |
+| Now | 54,000 | 2.8 s |
 
 **Left.** The count is gone once all three disks that held an event have been replaced.
 

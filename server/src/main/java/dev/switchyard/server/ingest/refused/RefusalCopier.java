@@ -23,8 +23,8 @@ final class RefusalCopier {
     private static final int COPIES = 2;
     private static final int MOST_PEERS_TRIED = 5;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    /** So that a peer that is frozen holds a bounded amount of memory here, and delays no copy to another. */
-    private static final long MAX_UNANSWERED_BYTES = RefusalKeeper.MAX_QUEUED_BYTES;
+    /** So that a peer that is frozen holds little memory here, and delays no copy to another. */
+    private static final long MAX_UNANSWERED_BYTES = 4L << 20;
     /** A peer that is told reads this node's whole lists, and in a flood it misses copies all the time. */
     private static final long TELL_EVERY_MS = 30_000;
 
@@ -52,6 +52,15 @@ final class RefusalCopier {
      * @param both whether two have it
      */
     record Copies(CompletableFuture<Boolean> first, CompletableFuture<Boolean> both) {}
+
+    /** Whether some peer would be sent a batch now. */
+    boolean hasRoom() {
+        return nextMembers().stream().anyMatch(peer -> unanswered(peer).get() <= MAX_UNANSWERED_BYTES);
+    }
+
+    private AtomicLong unanswered(Member peer) {
+        return unansweredBytes.computeIfAbsent(peer.name(), name -> new AtomicLong());
+    }
 
     Copies copy(RefusalBatch batch) {
         Queue<Member> untried = nextMembers();
@@ -112,7 +121,7 @@ final class RefusalCopier {
         if (peer == null) {
             return CompletableFuture.completedFuture(null);
         }
-        AtomicLong unanswered = unansweredBytes.computeIfAbsent(peer.name(), name -> new AtomicLong());
+        AtomicLong unanswered = unanswered(peer);
         if (unanswered.get() > MAX_UNANSWERED_BYTES) {
             missed.add(peer.name());
             return sendToNext(batch, untried, taken);

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Writes and reads one list of refusals on this node, on a thread of its own. What it cannot keep, it counts. */
 final class RefusalKeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RefusalKeeper.class);
-    static final long MAX_QUEUED_BYTES =
+    private static final long MAX_QUEUED_BYTES =
             Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 32);
     private static final int MAX_READS = 16;
 

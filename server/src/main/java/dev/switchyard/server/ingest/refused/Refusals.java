@@ -195,9 +195,13 @@ public final class Refusals implements AutoCloseable {
     }
 
     private RefusalBatch.Builder begin(RefusalList list) {
-        // Late events are kept all or none, since they share a verdict. A run is far smaller than the queue.
         long room = keeper(list).room();
-        return new RefusalBatch.Builder(list, list == RefusalList.LATE && room > 0 ? Long.MAX_VALUE : room);
+        if (list != RefusalList.LATE) {
+            return new RefusalBatch.Builder(list, room);
+        }
+        // All or none, since they share a verdict. Without a copy that is `unknown`, so writing them here would only
+        // add to the flood.
+        return new RefusalBatch.Builder(list, room > 0 && copier.hasRoom() ? Long.MAX_VALUE : 0);
     }
 
     /** A late event that is not kept gets no verdict, so its sender still has it, and it is not counted as dropped. */
