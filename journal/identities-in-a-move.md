@@ -19,6 +19,7 @@ a store has only fingerprints, those are keyed by the cluster's secret, and a fi
 Only a closed cluster's backup that holds every event has them. Any other may lack events, and their resends must count. For the same reason they are left out if the old cluster's clocks had jumped.
 
 Each arrival names its place in the file, and a log ignores one that is not further on. So a retry adds nothing twice, and a restore that is run again goes on. One that was shared among fewer logs than there are now is void.
+A log that splits off has its parent's keys and not its place, which differs with when each replica is founded. That was found by reading.
 
 ## Measured
 

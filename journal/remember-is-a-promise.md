@@ -20,7 +20,7 @@ That deleted the search by time, the sweep's depth and its timing, the cuts for 
 ## Room
 
 Identities now take all of a node's spare memory, where those past `lateness` had a tenth. From 97% of that, each log moves its oldest volume to disk, up to 16, and sweeps those for every event. Then the node is full.
-The disk is no longer rationed: the limit is the reserve at which all ingest stops. A full log still answers a run that has only duplicates.
+The disk is no longer rationed: the limit is the reserve at which all ingest stops. A full log still answers a run that has only duplicates, unless its followers lack the disk to confirm that.
 
 Calculated for three nodes of 32 GB with heaps of 8 GB, which each hold 4.4 billion identities in memory:
 
@@ -39,6 +39,8 @@ A straight line through the recent growth was the other way. It cries wolf all t
 
 The room counts only as many volumes on disk as half of the cores can sweep at that rate, at 3 µs a look-up. Beyond those, senders get 429 from overload before the node is full.
 On a cold disk a look-up takes [ten times as long](new-time.md), so there the forecast can be late by up to that part of the room, 40%. The log's own growth is left to the disk's alert.
+
+One run on disks of 450 MB at 300,000 events/s: a minute ahead it forecast the time within 10 s, and `retention --remember 20s` had events accepted again 10 s later. With full memory, two more nodes did so in 12 s.
 
 ## Two races
 

@@ -25,6 +25,11 @@ public record Arrived(long backup, long position, long lastIndex, List<KeySeeds>
         return new Arrived(next.backup(), next.position(), index, all);
     }
 
+    /** A replica that is founded late would have its parent's later position, and ignore what its peers take in. */
+    Arrived forNewLog() {
+        return new Arrived(0, 0, lastIndex, keys);
+    }
+
     void write(Encoder out) {
         out.putFixed(backup).putVarint(position).putSigned(lastIndex).putList(keys, key -> key.write(out));
     }

@@ -236,7 +236,10 @@ public final class PartitionState {
             return null;
         }
         Routing routing = all.through(split).prunedAt(split.sinceS(), settings);
-        return new Inheritance(Checkpoint.ofNewLog(split, reader.servedAtSplit(), routing, arrived()), closedIndex);
+        return new Inheritance(
+                Checkpoint.ofNewLog(
+                        split, reader.servedAtSplit(), routing, arrived().forNewLog()),
+                closedIndex);
     }
 
     private void checkpoint(long index) {
