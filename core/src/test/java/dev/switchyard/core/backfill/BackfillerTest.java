@@ -13,6 +13,7 @@ import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.OlderRestaters;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.block.BlockWriter;
@@ -258,6 +259,24 @@ class BackfillerTest implements Backfiller.Host {
         assertThat(adjustments())
                 .hasSize(METERS)
                 .allMatch(each -> each.version().equals("v2") && each.sum().intValueExact() == 2);
+    }
+
+    @Test
+    void aLeadersFirstBackfillIsComputedByTheVersionThatAnOlderReleaseRestatedWith() {
+        Bytes series = new RowKey("m", Aggregate.SUM, new TreeMap<>(), null).seriesOf("restated");
+        RowTable row = new RowTable();
+        row.add(series.array(), series.offset(), series.length(), 1, new Amount().set(1, 0));
+        List<AdjustmentBlock> blocks = AdjustmentBlock.restated(WINDOW, "v2", new RowTable(), row);
+        AdjustmentSlice.cut(AdjustmentSlice.Basis.restating(0, Map.of()), 1, blocks, Bytes.EMPTY, 1000)
+                .forEach(slice -> book.take(slice, NOW_S, 0));
+        new OlderRestaters(book.view().store()).convertOnce(book.view(), 0, timeline.routing(), SETTINGS);
+
+        backfill(1);
+        runUntil(this::isDone);
+
+        assertThat(adjustments())
+                .hasSize(1 + METERS)
+                .allMatch(each -> each.version().equals("v2"));
     }
 
     @Test
