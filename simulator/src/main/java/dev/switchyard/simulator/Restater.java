@@ -69,9 +69,7 @@ final class Restater {
                             simulation.referee.books.restatements.handedOver(
                                     span, sound.getKey(), sound.getValue().settings());
                             node.handle(
-                                    ApiCall.to("/v1/restate/later-backfills")
-                                            .between(span.startS(), span.endS())
-                                            .with("with", sound.getKey()),
+                                    dated("/v1/restate/later-backfills", span).with("with", sound.getKey()),
                                     reply -> ended.run());
                         },
                         ended);

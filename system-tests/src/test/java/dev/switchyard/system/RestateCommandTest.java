@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,22 @@ class RestateCommandTest {
         assertThat(CLUSTER.api().usage("old", 10, start(large), end(large)).adjustedTotals())
                 .singleElement()
                 .satisfies(total -> assertThat(total.sum()).isEqualByComparingTo(BigDecimal.valueOf(200)));
+    }
+
+    @Test
+    void aHandOverOfLaterBackfillsThatWasHeldUpDoesNotUndoARestatement() {
+        Window large = backfilled("handed", 1800);
+        Instant sent = CLUSTER.status().logTime();
+        restate(large, "triple").exits(0);
+        String path = "/v1/restate/later-backfills?from=" + start(large) + "&to=" + end(large) + "&with=double";
+        ClusterApi api = CLUSTER.api().withPatience(Duration.ZERO);
+
+        assertThatThrownBy(() -> api.post(path, Map.of(), JsonNode.class)).hasMessageContaining("add log_time=");
+        assertThatThrownBy(() -> api.post(path + "&log_time=" + sent, Map.of(), JsonNode.class))
+                .hasMessageContaining("came first");
+
+        biller.backfill(List.of(event("handed", start(large), 1)));
+        assertThat(biller.invoice("handed", large)).isEqualTo(" / calls 2 303");
     }
 
     @Test

@@ -61,7 +61,8 @@ public final class RestateCommand extends ClusterCommand {
             throw Failure.wrongCall("give --with, the version that computes the windows");
         }
         Operator operator = connect();
-        String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip());
+        String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip()) + "&log_time="
+                + ClusterApi.escape(operator.logTime());
         String with = "&with=" + ClusterApi.escape(version);
         if (laterBackfills) {
             JsonNode reply = operator.postOnce("/v1/restate/later-backfills" + span + with, Duration.ofMinutes(2));
@@ -70,7 +71,6 @@ public final class RestateCommand extends ClusterCommand {
                     "Build " + reply.path("build").asText()
                             + " computes the later backfills of this span's restated windows.");
         }
-        span += "&log_time=" + ClusterApi.escape(operator.logTime());
         if (abandon) {
             JsonNode spans = operator.postOnce("/v1/restate/abandon" + span, Duration.ofSeconds(30));
             return out.result(Map.of("spans", spans), """

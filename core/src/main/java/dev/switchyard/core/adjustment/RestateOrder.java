@@ -9,7 +9,7 @@ public record RestateOrder(SortedStore store) {
     /** @param build empty for an abandon */
     public record Begun(long fromS, long untilS, String build, long atS) {}
 
-    /** Gives it a log time from no later than its sending. For the mark that begins an operator's run, or that abandons a span. Such a mark has no other use for that field. */
+    /** Gives it a log time from no later than its sending. For the mark that begins an operator's run, that abandons a span, or that hands its backfills over. Such a mark has no other use for that field. */
     public static AdjustmentSlice dated(AdjustmentSlice mark, long sentS) {
         AdjustmentSlice.Basis basis = mark.basis();
         return AdjustmentSlice.empty(new AdjustmentSlice.Basis(
@@ -20,7 +20,7 @@ public record RestateOrder(SortedStore store) {
     /** Notes each dated mark that it admits. */
     boolean admits(AdjustmentSlice slice, long timeS) {
         AdjustmentSlice.Basis basis = slice.basis();
-        boolean begins = basis.partition() == RestateRuns.BEGINS;
+        boolean begins = basis.partition() == RestateRuns.BEGINS || basis.partition() == Restaters.MARK;
         long sentS = basis.restatements();
         boolean abandons = basis.partition() == LostCorrections.ABANDONS || basis.partition() == RestatedSpans.FINISHES;
         if (!(begins || abandons) || sentS == 0) {

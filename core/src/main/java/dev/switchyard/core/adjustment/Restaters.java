@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /** The builds that spans were restated with. Each computes the later backfills of the windows within its span. */
 public record Restaters(SortedStore store) {
-    private static final int MARK = -4;
+    static final int MARK = -4;
 
     /** @param number counts restatements from 1 */
     public record Span(long number, long fromS, long untilS, String version, String build) {}

@@ -1,6 +1,8 @@
 package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.RestateOrder;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.worker.Build;
@@ -27,7 +29,7 @@ public record KeptBuilds(RestateHost node) {
     }
 
     /** Gives the later backfills of the span's restated windows to another build. */
-    public void handOver(Window asked, String version, Build build) {
+    public void handOver(Window asked, String version, Build build, long sentS) {
         List<Restaters.Span> within = restaters().stream()
                 .filter(span -> span.fromS() < asked.endS() && asked.startS() < span.untilS())
                 .toList();
@@ -38,10 +40,14 @@ public record KeptBuilds(RestateHost node) {
         for (Restaters.Span span : within) {
             long fromS = Math.max(span.fromS(), asked.startS());
             long untilS = Math.min(span.untilS(), asked.endS());
-            node.offer(Restaters.mark(fromS, untilS, version, build.id()));
-        }
-        if (restaters().stream().noneMatch(span -> span.build().equals(build.id()))) {
-            throw Obstacle.unsure("a patch has replaced " + build.id() + " meanwhile; run it again");
+            BackfillStanding after =
+                    node.offer(RestateOrder.dated(Restaters.mark(fromS, untilS, version, build.id()), sentS));
+            if (Restaters.lastOf(new Window(untilS - fromS, fromS), after.restaters())
+                    .filter(last -> last.build().equals(build.id()))
+                    .isEmpty()) {
+                throw Obstacle.unsure("a later `restate` of these windows, or a patch of " + version
+                        + ", came first; run it again if it is still wanted");
+            }
         }
     }
 

@@ -72,7 +72,7 @@ public final class RestateRoute implements AutoCloseable {
                         .withQuery("from", "to", "with", "dry_run", "log_time"),
                 Route.post("/v1/restate/abandon", Access.OPERATE, this::abandon).withQuery("from", "to", "log_time"),
                 Route.post("/v1/restate/later-backfills", Access.OPERATE, this::handOver)
-                        .withQuery("from", "to", "with"),
+                        .withQuery("from", "to", "with", "log_time"),
                 Route.get("/v1/restated-spans", Access.READ, request -> spans()),
                 Route.get("/v1/lost-corrections", Access.READ, this::lost).withQuery("tenant"));
     }
@@ -170,10 +170,12 @@ public final class RestateRoute implements AutoCloseable {
         Window span = span(request);
         String version = request.text("with");
         Build build = buildOf(version);
-        return inTurn(() -> {
-            new KeptBuilds(node).handOver(span, version, build);
-            return Map.of("version", version, "build", build.id());
-        });
+        long sentS = sentS(request);
+        return afterItsSecond(sentS)
+                .thenCompose(passed -> inTurn(() -> {
+                    new KeptBuilds(node).handOver(span, version, build, sentS);
+                    return Map.of("version", version, "build", build.id());
+                }));
     }
 
     private Build buildOf(String version) {
