@@ -73,6 +73,20 @@ class NodeLauncherTest {
     }
 
     @Test
+    void aReleaseThatWasUnpackedOverAnotherIsRefused() throws Exception {
+        Files.createFile(home.resolve("lib/switchyard-core-0.5.0.jar"));
+        assertThat(run()).endsWith("node");
+        Files.createFile(home.resolve("lib/switchyard-core-0.4.0.jar"));
+
+        Process node = start();
+        node.getOutputStream().close();
+
+        assertThat(node.waitFor()).isEqualTo(1);
+        assertThat(node.getErrorStream()).asString(UTF_8).contains("0.4.0.jar", "0.5.0.jar", "unpack");
+        assertThat(arguments(node)).isEmpty();
+    }
+
+    @Test
     void onlyJava17GetsItsOwnOptions() throws Exception {
         assumeThat(Runtime.getRuntime().availableProcessors()).isGreaterThan(1);
         String file = "@" + home.toRealPath().resolve("lib/node-jvm-17.options");
