@@ -12,6 +12,8 @@ written before any code.
 | | [Rejoin gate](rejoin-gate.md) | How does a replica come back with an old or empty disk? |
 | | [Votes for a newcomer](stranger-votes.md) | How does a member that missed a move help to elect a leader? |
 | | [The last good copy](last-good-copy.md) | What is damage, and when may a replica delete anything? |
+| | [Waiting for room](waiting-for-room.md) | What does a replica do on a full disk, and how is every failed write tested? |
+| | [Founding once](founding-once.md) | How is `--found` safe at every start? |
 | | [Raft transport](raft-transport.md) | Ratis's gRPC, or our own? |
 | | [Restart](restart.md) | How does a start not depend on how much log is kept? |
 | | [Loading](loading.md) | How is a replica useful before it has read its identities? |
@@ -28,6 +30,8 @@ written before any code.
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
 | | [Changing control's rules](changing-controls-rules.md) | How does a rule change without changing what old entries did? |
+| | [Control logs results](control-logs-results.md) | How does a replay stop depending on the rules? |
+| | [A cluster version](cluster-version.md) | How do two releases run side by side? |
 | | [Hour ownership](hour-ownership.md) | One rule for every size, or hours as sums of minutes? |
 | | [Log time](log-time.md) | What is the time when one clock is wrong, or all jump? |
 | | [A dead node's name](dead-name.md) | Why did DNS stop acks? |
@@ -53,6 +57,8 @@ written before any code.
 | | [Identity cost](identity-cost.md) | How does a follower remember an identity with no cache miss, and a leader with one? |
 | | [Long memory](long-memory.md) | How is "too late" certain, when each replica forgets as its room runs out? |
 | | [A resend with a new time](new-time.md) | How far back can it be caught, and at what cost? |
+| | [`--remember` is a promise](remember-is-a-promise.md) | What gives way when identities outgrow their room? |
+| | [Identities in a move](identities-in-a-move.md) | How does a new cluster know what the old one counted? |
 | | [Memory limit](memory-limit.md) | What happens when identities do not fit? |
 | | [Connection rush](connection-rush.md) | How does a node stay reachable while thousands connect? |
 | | [Relay](relay.md) | How does a gateway avoid calling 1,000 leaders? |
@@ -74,17 +80,19 @@ written before any code.
 | | [Rows](rows.md) | How does one row hold any aggregate, at no cost to sums? |
 | | [Hostile jobs](hostile-jobs.md) | How does a job's mistake stop only its version? |
 | | [Backup](backup.md) | How is history restored without changing a sealed reply? |
+| | [A planned move](planned-move.md) | How is the last backup known to hold every event? |
 | | [Scale](scale.md) | What gives way first as machines are added? |
 | | [960 machines](thousand-machines.md) | Why does HTTP miss its limit on 960 one-core machines? |
 | | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
 | | [Adjustments](adjustments.md) | How is a sealed window corrected exactly once? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
+| | [Sending damaged files](sending-damaged-files.md) | Should `send` salvage events? |
 | | [PostgreSQL sink](postgres-sink.md) | How does it keep up, and outlive a frozen copy? |
 | | [Period export](period-export.md) | How is a month added up in bounded memory? |
 | Reference | [Internals](internals.md) | What are the timers, files and internal limits of release 0.3? |
 | | [Test tools](test-tools.md) | What do the simulator, `chaos` and `bench` vary and check? |
-| Evidence | [Bugs](bugs) | For each bug of release 0.3: who found it, why it happened, and which test shows the fix? |
+| Evidence | [Bugs](bugs) | For each bug since release 0.3: who found it, why it happened, and which test shows the fix? |
 | | [Verifier](verifier.md) | How is every final read checked at full rate? |
 | | [Simulator](simulator.md) | Which mistakes does it catch, and what did it find? |
 | | [Bugs found by faults](bugs-found-by-faults.md) | What broke on real processes? |
@@ -92,5 +100,6 @@ written before any code.
 | | [What `chaos` could not see](blind-spots-of-chaos.md) | Which gaps let bugs by, and how were they closed? |
 | | [Ordinary mistakes](ordinary-mistakes.md) | What did new bad inputs break? |
 | | [Safeguards](safeguards.md) | Does each test fail without its safeguard? |
+| | [A quicker CI](quick-ci.md) | Why did it take 30 minutes on idle cores? |
 | | [Flink as a peer](flink-peer.md) | How was the peer tuned? |
 | | [The figures of release 0.2](release-0.2-figures.md) | What did the previous release measure, on one machine and on 940? |
