@@ -32,6 +32,7 @@ final class AdjustmentCheck {
         Map<String, List<Adjustment>> byMeter = listed().values().stream()
                 .filter(each -> run.start.tenants().contains(each.tenant()))
                 .filter(each -> !each.meter().startsWith(Gauge.METER_PREFIX))
+                .filter(each -> each.reason().equals("backfill"))
                 .collect(groupingBy(Adjustment::meter));
         long billed = byMeter.size();
         run.all(Entry.Backfill.class).stream()

@@ -37,7 +37,7 @@ final class BackfilledGauges {
                         each -> each.attempt.event().identity().tenant(), groupingBy(each -> each.attempt.event())));
         for (Entry.AdjustmentsRead read : run.all(Entry.AdjustmentsRead.class)) {
             for (Adjustment each : read.reply().adjustments()) {
-                if (each.meter().startsWith(Gauge.METER_PREFIX)) {
+                if (each.meter().startsWith(Gauge.METER_PREFIX) && each.reason().equals("backfill")) {
                     Window window = new Window(
                             Durations.parseSeconds(each.window()), each.start().getEpochSecond());
                     versions.putIfAbsent(new Place(each.tenant(), window), each.version());

@@ -28,6 +28,7 @@ public final class Checker {
         new CommandCheck(run, owners, findings).check();
         new FeedCheck(run, findings).check();
         long backfilled = new AdjustmentCheck(run, findings).check();
+        long restatedRows = new RestateCheck(run, fates, findings).check();
         new RefusalCheck(run, findings).check();
         checkLogTime(run, findings);
         checkRecovery(run, owners.keySet(), findings);
@@ -38,6 +39,7 @@ public final class Checker {
                         .count(),
                 fates.stream().filter(fate -> !fate.certain()).count(),
                 backfilled,
+                restatedRows,
                 run.reads.stream().filter(Read::isFinal).count(),
                 meterRows,
                 run.all(OwnersRead.class).size(),

@@ -60,7 +60,9 @@ final class MeterCheck {
                         Stream.empty(),
                         usage.reply().totals());
             }
-            if (usage.reply().sealed() && usage.reply().adjustedTotals() != null) {
+            if (usage.reply().sealed()
+                    && usage.reply().adjustedTotals() != null
+                    && run.restatementsOf(usage).isEmpty()) {
                 compare(
                         usage.tenant(),
                         Run.partsOf(usage),

@@ -18,6 +18,8 @@ public enum Promise {
     SEALED,
     /** A backfilled event has exactly one adjustment for each window size, which never changes. */
     ADJUSTMENTS,
+    /** Once a span is restated, its sealed adjusted totals are what that version makes of its events and backfills. */
+    RESTATED,
     /** The late list has each event that was too late, once. Neither list has one that was not refused so. */
     REFUSALS,
     /** No window seals with the wrong rows of a candidate in a guarded ramp. */

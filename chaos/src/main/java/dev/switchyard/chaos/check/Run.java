@@ -34,6 +34,7 @@ final class Run {
     final boolean mayRecompute;
 
     private final List<Entry> entries;
+    private final List<Entry.Restate> restatements;
     private final Map<String, BigDecimal> scales = new HashMap<>();
     private final Set<String> subtle = new HashSet<>();
 
@@ -41,6 +42,7 @@ final class Run {
         this.entries = entries;
         start = (Entry.Start) entries.get(0);
         settings = start.settings();
+        restatements = all(Entry.Restate.class);
         mayRecompute = all(Entry.Scale.class).stream().anyMatch(Entry.Scale::subtle)
                 || all(Entry.Order.class).stream()
                         .anyMatch(order -> order.command() instanceof Command.Patch patch && patch.recompute());
@@ -53,6 +55,18 @@ final class Run {
 
     <T extends Entry> List<T> all(Class<T> kind) {
         return entries.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    /** The restatements of any of the read's windows that it may have seen, oldest first. */
+    List<Entry.Restate> restatementsOf(Entry.UsageRead usage) {
+        long fromS = usage.first().startS();
+        long untilS = fromS + usage.windows() * usage.first().sizeS();
+        return restatements.stream()
+                .filter(each -> each.result() != Entry.Result.REFUSED
+                        && each.span().beginUs() < usage.span().endUs())
+                .filter(each -> each.windows().startS() < untilS
+                        && fromS < each.windows().endS())
+                .toList();
     }
 
     List<String> tenantsOf(Read read) {

@@ -36,7 +36,7 @@ public final class Clients implements AutoCloseable {
     public enum Commands {
         NONE,
         RAMPS,
-        /** Also makes jobs throw, hang and run out of memory, and patches them. */
+        /** Also makes jobs throw, hang and run out of memory, patches them, and restates. */
         ALL
     }
 
@@ -52,6 +52,7 @@ public final class Clients implements AutoCloseable {
     private final List<Reader> readers = new ArrayList<>();
     private final Operator operator;
     private final Backfiller backfiller;
+    private final Restater restater;
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<Future<?>> tasks = new ArrayList<>();
     private final AtomicLong oldestPendingS = new AtomicLong();
@@ -89,6 +90,10 @@ public final class Clients implements AutoCloseable {
         backfiller = new Backfiller(
                 new HttpWay(endpoints, "/v1/events?backfill=true", history), run, history, random.split());
         startBackfilling();
+        restater = new Restater(nodes, operator, status, history, new SplittableRandom(~seed));
+        repeat(
+                Restater.PERIOD_MS,
+                () -> restater.act(commands == Commands.ALL && !finishing && operator.definedMeters()));
         startGauges(new ClientWay(client, history), random.split(), batch);
         startGauges(new HttpWay(endpoints, "/v1/events", history), random.split(), batch);
         repeat(Math.min(run.settings().smallestS(), 10) * 500, () -> operate(commands));
@@ -194,9 +199,13 @@ public final class Clients implements AutoCloseable {
         long sealsAtS = settings.sealsAtS(Window.containing(settings.largestS(), toS));
         long deadlineS = sealsAtS + slack.toSeconds();
         insist(deadlineS, reader -> senders.stream().allMatch(Sender::isSettled) && history.nowS() > sealsAtS);
+        insist(deadlineS, reader -> restater.isSettled());
         insist(deadlineS, reader -> backfiller.isSettled() && reader.hasNoBacklog());
         for (long sizeS : settings.windowsS()) {
             sweep(Window.containing(sizeS, fromS), toS, deadlineS);
+            for (Window span : restater.restated) {
+                sweep(new Window(sizeS, span.startS()), span.endS() - 1, deadlineS);
+            }
         }
         insist(deadlineS, reader -> reader.feed(feedPositions.get(0)));
         AtomicLong adjustment = new AtomicLong();

@@ -30,7 +30,7 @@ import java.util.TreeSet;
  */
 final class Operator {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+    static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_VERSIONS = 3;
     private static final Set<Status.Phase> UNDER_WAY =
             Set.of(Status.Phase.MANUAL, Status.Phase.SHADOW, Status.Phase.RAMPING);
@@ -264,6 +264,13 @@ final class Operator {
         return new Command.Patch(version.name(), null, Map.of("scale", respelled), null, random.nextBoolean());
     }
 
+    /** Whether it is in use, and bills every event by its scale. */
+    static boolean isSound(Status.Version version) {
+        return !version.name().startsWith(SUBTLE)
+                && version.state() != Status.VersionState.RETIRED
+                && version.build().settings().getOrDefault(FaultyJob.FAIL, "").isEmpty();
+    }
+
     static BigDecimal scaleOf(Status.Version version) {
         return new BigDecimal(
                 version.build().settings().getOrDefault("scale", "1").strip());
@@ -271,6 +278,14 @@ final class Operator {
 
     private static Command patch(String version, String setting, String value) {
         return new Command.Patch(version, null, Map.of(setting, value), null);
+    }
+
+    synchronized void deployNext(Status status) {
+        try {
+            deploy(status.versions().size() + 1);
+        } catch (ApiException e) {
+            node = random.nextInt(nodes.size());
+        }
     }
 
     private void deploy(int number) {
@@ -292,7 +307,7 @@ final class Operator {
         return upload.reply().path("sha256").asText();
     }
 
-    private Result order(Command command) {
+    synchronized Result order(Command command) {
         long beginUs = history.nowUs();
         Entry.Order order;
         try {

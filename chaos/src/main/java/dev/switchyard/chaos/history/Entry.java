@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Entry.StatusRead.class),
     @JsonSubTypes.Type(Entry.FeedRead.class),
     @JsonSubTypes.Type(Entry.Order.class),
+    @JsonSubTypes.Type(Entry.Restate.class),
     @JsonSubTypes.Type(Entry.Surprise.class),
     @JsonSubTypes.Type(Entry.Fault.class),
     @JsonSubTypes.Type(Entry.End.class)
@@ -164,6 +165,9 @@ public sealed interface Entry {
     /** @param epoch 0 unless the reply named one */
     record Order(Span span, Command command, Result result, long epoch, long effectiveFromS, String message)
             implements Entry {}
+
+    /** @param windows one of the largest, with all the smaller ones in it */
+    record Restate(Span span, Window windows, String version, Result result, String message) implements Entry {}
 
     /** Something that failed in a way that no fault excuses. */
     record Surprise(Span span, int node, String message) implements Entry {}
