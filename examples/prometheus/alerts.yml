@@ -118,8 +118,8 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has no memory or disk for more identities, so new events get 429."
-          action: "Add nodes, or shorten the span with switchyard retention --remember, which takes effect at once."
+          summary: "{{ $labels.instance }} has no memory or disk for more identities. New events get 429, unless it is one disk alone."
+          action: "Free the disk if it is full. Otherwise add nodes, or shorten the span with switchyard retention --remember, which takes effect at once."
       - alert: SwitchyardClockOffset
         expr: max by (job, node) (abs(switchyard_clock_offset_seconds)) > 1
         for: 5m

@@ -116,11 +116,12 @@ public final class IdentityRoom {
     /** It goes by their number, since a table keeps its size for a while after they have expired. */
     private void weighMemory(long inMemory, int replicas) {
         spills = inMemory > SPILLS_FROM * limit;
-        long arriving = Heartbeat.MOVES_INTO_A_NODE * inMemory / Math.max(1, replicas);
-        if (inMemory + arriving > limit) {
+        long eachLog = inMemory / Math.max(1, replicas);
+        if (inMemory + eachLog > limit) {
             state = inMemory > limit ? Memory.FULL : Memory.TIGHT;
         } else {
-            state = inMemory * GROWTH_IN_A_SPLIT > limit ? Memory.ENOUGH : Memory.SPARE;
+            boolean movesFit = inMemory + Heartbeat.MOVES_INTO_A_NODE * eachLog <= limit;
+            state = movesFit && inMemory * GROWTH_IN_A_SPLIT <= limit ? Memory.SPARE : Memory.ENOUGH;
         }
         if (state == Memory.FULL && nowMs.getAsLong() >= warnAtMs) {
             warnAtMs = nowMs.getAsLong() + WARN_EVERY_MS;

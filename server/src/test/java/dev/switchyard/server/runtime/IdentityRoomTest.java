@@ -25,12 +25,15 @@ class IdentityRoomTest {
         "440, 6, SPARE",
         "510, 100, ENOUGH",
         "750, 6, ENOUGH",
-        "760, 6, TIGHT",
+        "340, 1, ENOUGH",
+        "510, 1, TIGHT",
+        "850, 6, ENOUGH",
+        "860, 6, TIGHT",
         "950, 100, ENOUGH",
         "1000, 100, TIGHT",
         "1001, 100, FULL"
     })
-    void aNodeTakesReplicasOnlyWhileTwoMoreWouldFit(long identities, int replicas, Memory expected) {
+    void aNodeTakesReplicasOnlyWhileOneMoreWouldFit(long identities, int replicas, Memory expected) {
         IdentityRoom room = new IdentityRoom(new Machine(40_000, 0, 12, 1), () -> 0);
         assertThat(room.limit()).isEqualTo(1000);
         room.look(new Held(Collections.nCopies(replicas, Holdings.NONE), identities, 0), DAY_S, GIB);

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 
 /**
  * One round of moving replicas: off dead and draining nodes, apart from each other, from full nodes to empty ones, and off
- * machines that are too slow for them. Each goes only where there is room.
+ * machines that are too slow for them or short of memory. Each goes only where there is room.
  */
 public final class ReplicaBalancer {
     private static final int MOVES_IN_A_ROUND = 256;
@@ -47,9 +47,11 @@ public final class ReplicaBalancer {
     private final ReplicaRoom room;
     private final Map<GroupId, NodeReports.Lead> leaders;
     private final Map<String, Integer> load = new HashMap<>();
+    private final Map<String, Integer> logs = new HashMap<>();
     private final Map<String, Integer> incoming = new HashMap<>();
     private final List<Member> takers;
     private final double usualCpu;
+    private final int fewestLogs;
     private final Map<GroupId, List<String>> begun = new TreeMap<>();
     private final Map<GroupId, List<String>> ended = new TreeMap<>();
 
@@ -75,9 +77,10 @@ public final class ReplicaBalancer {
                 .orElse(0);
         searchesLeft = NODES_WEIGHED_IN_A_ROUND / Math.max(1, takers.size());
         for (GroupId group : roster.placement().keySet()) {
-            roster.goalOf(group).forEach(node -> load.merge(node, weight(group), Integer::sum));
+            roster.goalOf(group).forEach(node -> count(group, node, 1));
             roster.newcomer(group).ifPresent(node -> incoming.merge(node, 1, Integer::sum));
         }
+        fewestLogs = takers.stream().mapToInt(node -> logsOn(node.name())).min().orElse(0);
     }
 
     private List<Invitation> unanswered() {
@@ -132,6 +135,7 @@ public final class ReplicaBalancer {
                     .mapToInt(this::loadOf)
                     .min()
                     .orElse(0);
+            still.stream().filter(GroupId::isPartition).forEach(this::relieveMemory);
             still.forEach(group -> improve(group, least));
             unburden(still);
         }
@@ -189,6 +193,15 @@ public final class ReplicaBalancer {
         for (String node : roster.nodesOf(group)) {
             if (mustLeave(roster, census, node, nowMs) && movable(group, node)) {
                 search(group, others(group, node), any -> true).ifPresent(to -> begin(group, node, to));
+            }
+        }
+    }
+
+    /** Only logs hold identities, so a node can run out of memory although it has no more replicas than the others. */
+    private void relieveMemory(GroupId log) {
+        for (String from : roster.nodesOf(log)) {
+            if (census.shortOfMemory(from, nowMs) && logsOn(from) > fewestLogs + 1 && movable(log, from)) {
+                unburden(log, from, to -> logsOn(from) > logsOn(to) + 1);
             }
         }
     }
@@ -251,10 +264,10 @@ public final class ReplicaBalancer {
         }
     }
 
-    private void unburden(GroupId group, String from, Predicate<String> hasSpareCpu) {
+    private void unburden(GroupId group, String from, Predicate<String> suits) {
         List<Member> others = others(group, from);
         int overlap = Placement.overlap(roster.members(List.of(from)).get(0), others);
-        search(group, others, hasSpareCpu)
+        search(group, others, suits)
                 .filter(to -> Placement.overlap(to, others) <= overlap)
                 .ifPresent(to -> {
                     begin(group, from, to);
@@ -281,7 +294,8 @@ public final class ReplicaBalancer {
 
     /** If the best node is busy, the move waits for it. */
     private void begin(GroupId group, String from, Member to) {
-        if (incoming.getOrDefault(to.name(), 0) < Heartbeat.MOVES_INTO_A_NODE) {
+        boolean onlyOneFits = group.isPartition() && !census.hasMemoryForASplit(to.name(), nowMs);
+        if (incoming.getOrDefault(to.name(), 0) < (onlyOneFits ? 1 : Heartbeat.MOVES_INTO_A_NODE)) {
             begun.put(
                     group,
                     roster.nodesOf(group).stream()
@@ -290,8 +304,8 @@ public final class ReplicaBalancer {
                             .toList());
             incoming.merge(to.name(), 1, Integer::sum);
             room.expect(group, to.name());
-            load.merge(to.name(), weight(group), Integer::sum);
-            load.merge(from, -weight(group), Integer::sum);
+            count(group, to.name(), 1);
+            count(group, from, -1);
         }
     }
 
@@ -321,6 +335,15 @@ public final class ReplicaBalancer {
 
     private int weight(GroupId group) {
         return Placement.weight(group, roster.seats().size());
+    }
+
+    private void count(GroupId group, String node, int replicas) {
+        load.merge(node, replicas * weight(group), Integer::sum);
+        logs.merge(node, group.isPartition() ? replicas : 0, Integer::sum);
+    }
+
+    private int logsOn(String node) {
+        return logs.getOrDefault(node, 0);
     }
 
     private int loadOf(String node) {

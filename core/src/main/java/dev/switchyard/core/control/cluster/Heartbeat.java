@@ -49,9 +49,9 @@ public record Heartbeat(
 
     public enum Memory {
         SPARE,
-        /** It could take replicas, but not a split, which doubles its identities. */
+        /** It could take logs one at a time, but not a split, which doubles its identities. */
         ENOUGH,
-        /** It could not hold the replicas that would be moved to it. */
+        /** It could not hold one more log. */
         TIGHT,
         FULL
     }

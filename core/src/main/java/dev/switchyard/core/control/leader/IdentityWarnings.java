@@ -44,12 +44,16 @@ record IdentityWarnings(Retention retention, List<Heartbeat> beats, long logTime
     }
 
     private String describe(NodeShortage first) {
-        String room = first.shortage.ofDisk() ? "disk" : "memory";
+        boolean ofDisk = first.shortage.ofDisk();
+        String room = ofDisk ? "disk" : "memory";
+        String refusal = ofDisk ? "429 unless two of a log's three disks have room" : "429";
         String trouble = first.shortage.inS() == 0
-                ? "%s has no %s for more identities, so new events get 429.".formatted(first.node, room)
-                : "At the present rate, %s runs out of %s for identities at about %s, and new events then get 429."
-                        .formatted(first.node, room, roomRunsOutAt());
-        return trouble + " Add nodes, or remember them for less than " + Durations.format(retention.rememberS())
+                ? "%s has no %s for more identities, so new events get %s.".formatted(first.node, room, refusal)
+                : "At the present rate, %s runs out of %s for identities at about %s, and new events then get %s."
+                        .formatted(first.node, room, roomRunsOutAt(), refusal);
+        // Another program may have filled it, and a shorter span cannot be taken back.
+        return trouble + (ofDisk ? " Free some disk, add" : " Add") + " nodes, or remember them for less than "
+                + Durations.format(retention.rememberS())
                 + " with `switchyard retention --remember TIME`.";
     }
 }

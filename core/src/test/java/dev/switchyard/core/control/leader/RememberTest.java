@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.cluster.Heartbeat.Memory;
 import dev.switchyard.core.control.cluster.Heartbeat.Remembered;
 import dev.switchyard.core.control.cluster.Heartbeat.Shortage;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RememberTest {
     private static final long DAY_S = 86_400;
@@ -33,6 +37,61 @@ class RememberTest {
         assertThat(status.retention().rememberS())
                 .as("only an operator shortens it")
                 .isEqualTo(DAY_S);
+    }
+
+    @Test
+    void oneFullDiskIsNotSaidToStopEventsAndTheFirstRemedyIsToFreeIt() {
+        rig.remembered.put("n0", new Remembered(0, 0, new Shortage(0, true), 600));
+        rig.run(10);
+
+        assertThat(rig.status().warnings())
+                .singleElement()
+                .asString()
+                .contains("n0 has no disk", "unless two of a log's three disks have room", "Free some disk");
+    }
+
+    /** Control and the ledger take no room for identities, so equal numbers of replicas can leave a node with every log. */
+    @ParameterizedTest
+    @CsvSource({"5, 2", "6, 2", "7, 2", "9, 1", "10, 1"})
+    void addedNodesTakeLogsOffNodesThatAreFullAndTheLogsStayThere(int nodes, int logsThatFit) {
+        for (int delayS = 0; delayS < 10; delayS++) {
+            Rig grown = new Rig(Rig.members(3, 0), 3);
+            grown.run(delayS);
+            Rig.members(nodes, 0).forEach(member -> grown.nodes.put(member.name(), member));
+            runWithRoomFor(grown, logsThatFit, 60);
+            assertThat(grown.leader.fullNodes(grown.nowMs)).isEmpty();
+
+            long revision = grown.state.roster().revision();
+            runWithRoomFor(grown, logsThatFit, 700);
+            assertThat(grown.state.roster().revision()).isEqualTo(revision);
+        }
+    }
+
+    private static void runWithRoomFor(Rig rig, int logsThatFit, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            for (String node : rig.nodes.keySet()) {
+                long logs =
+                        rig.heldBy(node).stream().filter(GroupId::isPartition).count();
+                Memory withRoom = logs == 0 ? Memory.SPARE : Memory.ENOUGH;
+                rig.memories.put(
+                        node, logs > logsThatFit ? Memory.FULL : logs == logsThatFit ? Memory.TIGHT : withRoom);
+            }
+            rig.run(1);
+        }
+    }
+
+    @Test
+    void aNodeWithLittleMemoryToSpareIsSentOneLogAtATime() {
+        Rig grown = new Rig(Rig.members(3, 0), 48);
+        grown.copying = false;
+        grown.memories.put("n3", Memory.ENOUGH);
+        Rig.members(4, 0).forEach(member -> grown.nodes.put(member.name(), member));
+        grown.run(30);
+
+        assertThat(grown.state.roster().moves().keySet())
+                .isNotEmpty()
+                .filteredOn(GroupId::isPartition)
+                .hasSizeLessThan(2);
     }
 
     @Test
