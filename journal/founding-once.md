@@ -15,7 +15,11 @@ Each empty founder stores a random number. It founds once two rounds in a row gi
 such a set founds too, and whoever meets any other member joins. One round is not enough: a slow asker can hear one founder before the founding, and another after it has lost
 its disk (`TRUSTS_ONE_ROUND`). A node answers only once it has looked at its disk. One that was started without `--found` does not count as willing, and one that is no founder ignores the flag.
 
-**What is left.** If every founder is empty at once and reaches no other node, nothing is left to say that there was a cluster, and they found a new one.
+**The knock.** A tester drained all three founders, gave them new disks, and started their service. They founded a second cluster beside the live one, which accepted
+events that the first had counted. An empty founder knows only the charter, so the cluster has to call: control's replicas on other nodes knock at one founder four times a second,
+and an empty founder listens for a second before it says that it is new. That adds up to a second to a founding. Nobody knocks at a founder that was removed or has moved, since its address may be a stranger's by then.
+
+**What is left.** If every founder is empty at once, and no other node is named with `--join` or heard within that second, nothing is left to say that there was a cluster, and they found a new one.
 `up` passes `--found` only for a new folder, since it can know.
 
 **Tests.** `FoundingSimulationTest` runs the rule with three to five founders, and catches four mistakes made on purpose. `ControlPlaneTest` covers its records, and `OneCommandLineTest` real processes.

@@ -13,12 +13,16 @@ import java.util.List;
 import java.util.Map;
 import org.assertj.core.util.Files;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Nodes that are started with {@code --found} every time and stopped with SIGTERM, as a StatefulSet or a service file does it. */
 @Tag("long")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OneCommandLineTest {
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.small();
@@ -31,6 +35,7 @@ class OneCommandLineTest {
     }
 
     @Test
+    @Order(1)
     void aFounderThatLostItsDiskFoundsNothingAndCatchesUpAndOneThatStopsHandsOver() throws IOException {
         HttpUser user = new HttpUser(CLUSTER.api());
         Window window = Window.containing(2, user.sendNow("before", 20));
@@ -56,6 +61,33 @@ class OneCommandLineTest {
         leader.onExit().join();
         assertThat(logOf(led.leader())).contains("since this node stops");
         user.sendNow("after", 1);
+    }
+
+    @Test
+    @Order(2)
+    void foundersThatAreAllRenewedAtOnceJoinTheClusterThatHasMovedToOtherNodes() throws IOException {
+        List<String> founders = CLUSTER.local().names();
+        CLUSTER.local().startAll(6, Map.of());
+        CLUSTER.local().awaitReady();
+        founders.forEach(founder -> CLUSTER.done("drain", founder));
+        TestCluster.await(
+                "the founders hold nothing",
+                () -> CLUSTER.status().nodes().stream()
+                        .allMatch(node -> node.replicas() == 0 || !founders.contains(node.name())));
+        for (String founder : founders) {
+            CLUSTER.local().kill(founder);
+            Folders.delete(CLUSTER.local().data(founder));
+        }
+
+        for (String founder : founders) {
+            start(founder);
+        }
+
+        TestCluster.await(
+                "all three listen",
+                () -> founders.stream().allMatch(node -> logOf(node).contains("listens on")));
+        assertThat(founders)
+                .allSatisfy(node -> assertThat(logOf(node)).contains("joins it").doesNotContain("Founding"));
     }
 
     private void start(String node) throws IOException {

@@ -175,6 +175,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
             copy.confirm();
         }
         poller.start();
+        pauses.scheduleWithFixedDelay(founder::knock, 0, Founder.KNOCK_EVERY_MS, TimeUnit.MILLISECONDS);
         pauses.scheduleWithFixedDelay(seen::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         pauses.scheduleWithFixedDelay(seenTime::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(
@@ -371,6 +372,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private void register(RpcRegistry peers) {
         peers.register(Methods.PEEK, copy::serve);
         peers.register(Methods.FOUNDER, founder::serve);
+        peers.register(Methods.KNOCK, poller::hearKnock);
         peers.register(Methods.MOVED, moved::serve);
         peers.register(Methods.REPORT, body -> CompletableFuture.completedFuture(Methods.pack(steward.heartbeat())));
         peers.register(

@@ -3,11 +3,13 @@ package dev.switchyard.server.control;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.gate.FoundingRule;
 import dev.switchyard.raft.gate.FoundingRule.Standing;
 import dev.switchyard.raft.gate.FoundingRule.Word;
 import dev.switchyard.server.NodeConfig;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import java.io.IOException;
@@ -30,6 +32,9 @@ final class Founder {
     private static final Logger LOG = LoggerFactory.getLogger(Founder.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(100);
+    static final long KNOCK_EVERY_MS = 250;
+    /** An empty founder is not ready to found before it has had time to hear a knock. */
+    private static final long LISTEN_MS = 4 * KNOCK_EVERY_MS;
 
     /** On the disk of a founder that was started empty. */
     private record Stored(long disk, Set<Long> foundedOn) {}
@@ -72,15 +77,17 @@ final class Founder {
     private Set<Long> ask(@Nullable Stored earlier, Supplier<CompletableFuture<Void>> peek) throws IOException {
         Stored stored = earlier != null ? earlier : new Stored(new SecureRandom().nextLong(), Set.of());
         Disk.writeRecord(file, stored);
-        Word own = new Word(stored.foundedOn.isEmpty() ? Standing.NEW : Standing.MEMBER, stored.disk, stored.foundedOn);
-        word = () -> own;
+        long readyAtMs = Loops.nowMs() + LISTEN_MS;
         FoundingRule rule = new FoundingRule(names(), stored.disk);
         List<String> awaited = List.of();
         while (!Thread.currentThread().isInterrupted()) {
-            CompletableFuture<Void> peeked = peek.get();
-            Map<String, Word> round = round(own);
-            peeked.join();
-            FoundingRule.Verdict verdict = hasRun() ? new FoundingRule.Join() : rule.weigh(round);
+            boolean listening = Loops.nowMs() < readyAtMs;
+            peek.get().join();
+            Standing unfounded = listening || hasRun() ? Standing.WAITING_TO_JOIN : Standing.NEW;
+            Word own =
+                    new Word(stored.foundedOn.isEmpty() ? unfounded : Standing.MEMBER, stored.disk, stored.foundedOn);
+            word = () -> own;
+            FoundingRule.Verdict verdict = hasRun() ? new FoundingRule.Join() : rule.weigh(round(own));
             if (verdict instanceof FoundingRule.Found found) {
                 Disk.writeRecord(file, new Stored(stored.disk, found.on()));
                 LOG.info("Founding the cluster, since no founder has been in it");
@@ -90,7 +97,9 @@ final class Founder {
                 LOG.info("The cluster is already founded, so this node joins it and catches up");
                 return Set.of();
             }
-            if (!wait.forFounders().isEmpty() && !wait.forFounders().equals(awaited)) {
+            if (!listening
+                    && !wait.forFounders().isEmpty()
+                    && !wait.forFounders().equals(awaited)) {
                 awaited = wait.forFounders();
                 LOG.info(
                         "Waiting for {}. To found the cluster, start every founder with --found, at the charter's address."
@@ -117,6 +126,29 @@ final class Founder {
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
         return Map.copyOf(words);
+    }
+
+    /**
+     * Once control has moved off the founders, they may all be given new disks, and none of them would know where to ask.
+     * So its replicas keep calling on one. That is enough, since a founding needs all.
+     */
+    void knock() {
+        Roster roster = copy.get().roster();
+        String self = config.self().name();
+        if (!roster.places(GroupId.CONTROL, self) || names().contains(self)) {
+            return;
+        }
+        config.charter().founders().stream()
+                .filter(founder -> {
+                    Roster.Seat seat = roster.seats().get(founder.name());
+                    return seat != null && seat.member().peerAddress().equals(founder.peerAddress());
+                })
+                .findFirst()
+                .ifPresent(founder -> rpc.call(
+                        founder.peerAddress(),
+                        Methods.KNOCK,
+                        CALL_TIMEOUT,
+                        Methods.pack(config.self().peerAddress())));
     }
 
     CompletableFuture<Bytes> serve(Bytes request) {

@@ -49,6 +49,7 @@ final class Poller implements AutoCloseable {
     private final MovedNodes moved;
     private final ScheduledExecutorService loop = Loops.start("control-poller");
     private final Set<String> polling = new HashSet<>();
+    private volatile @Nullable String knocker;
     private @Nullable String leader;
     private volatile @Nullable String objection;
     private volatile long heardMs = -NodeReports.DOWN_AFTER_MS;
@@ -93,14 +94,20 @@ final class Poller implements AutoCloseable {
                 copy.get().roster().members().stream().map(moved::addressOf).toList());
         Collections.shuffle(peers);
         Bytes has = Methods.pack(copy.get().position());
-        return CompletableFuture.allOf(Stream.concat(
-                        config.seeds().stream(), peers.stream().limit(PEEKS))
+        Stream<String> leads = Stream.concat(config.seeds().stream(), Stream.ofNullable(knocker));
+        return CompletableFuture.allOf(Stream.concat(leads, peers.stream().limit(PEEKS))
                 .filter(peer -> !peer.equals(config.self().peerAddress()))
                 .distinct()
                 .map(peer -> rpc.call(peer, Methods.PEEK, PEEK_TIMEOUT, has)
                         .thenAcceptAsync(reply -> copy.update(Methods.open(reply)), loop)
                         .exceptionally(unanswered -> null))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Takes a {@link Founder#knock}. */
+    CompletableFuture<Bytes> hearKnock(Bytes request) {
+        knocker = Methods.unpack(request, String.class);
+        return CompletableFuture.completedFuture(Bytes.EMPTY);
     }
 
     @Override
