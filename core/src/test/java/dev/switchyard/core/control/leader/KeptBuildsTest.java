@@ -26,6 +26,7 @@ class KeptBuildsTest {
 
     private void passTwoHours() {
         rig.state.replay(new ControlEntry.Tick(rig.realS() + 7200));
+        rig.run(1);
     }
 
     @Test
