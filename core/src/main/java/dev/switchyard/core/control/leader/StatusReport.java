@@ -248,12 +248,16 @@ public record StatusReport(
                 ramp.reason());
     }
 
+    /** Only the leader of a log computes, so another node's trouble holds nothing up. A late addition stops its build everywhere. */
     private List<Status.Stuck> stuck() {
         List<Status.Stuck> stuck = new ArrayList<>();
         for (NodeReports.Heard node : census.allUp(nowMs)) {
+            boolean computes = node.beat().replicas().stream()
+                    .anyMatch(replica -> replica.leading() && replica.group().isPartition());
             for (WorkerReport worker : node.beat().workers()) {
                 Lane lane = worker.lane();
-                worker.stuck()
+                worker.stuck().stream()
+                        .filter(event -> computes || event.spoilsCommits())
                         .forEach(event -> stuck.add(new Status.Stuck(
                                 lane.version(),
                                 lane.shadow(),
