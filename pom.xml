@@ -24,6 +24,7 @@
     <module>cli</module>
     <module>simulator</module>
     <module>examples/cache-discount</module>
+    <module>format-tests</module>
     <module>system-tests</module>
   </modules>
   <properties>

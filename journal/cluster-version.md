@@ -52,6 +52,21 @@ Control's entries, snapshot, calls and epochs were JSON already. Protobuf would 
 Before that was switched on, the properties of all records in the builds of 0.1 to 0.4 were compared by reflection. No stored record had lost a field. But Jackson writes a field for each `isX()` method and then does
 not know it, and 0.4 stored `of_the_machine` in that way with each late use. So the strict reader passes over what the writer's getters add.
 
+## Golden formats
+
+About 130 classes write bytes by hand, most of them private to their packages. A sample written for each would be forgotten for the next one, so `format-tests` finds the formats in the compiled classes.
+
+| File | Holds |
+| --- | --- |
+| `binary.txt`, `json.txt` | The bytes of a generated sample of each record that writes itself, or that the code reads from JSON |
+| `logs.gz`, `snapshots.txt` | Logs of simulated clusters, and a hash of the snapshots after each entry. So a change to what an entry does shows too. |
+| `events.jsonl`, `events.txt` | Events, and their decoded bytes, hashes and block |
+| `log-files.txt` | The bytes of a log segment, a commit mark, a bookmark and a record |
+| `layouts.txt` | From the bytecode, the order of writes in each method that writes by hand, and the numbers of formats and calls |
+
+Identity files, which hold a random number, keys in RocksDB and messages that are written in place have only their layout here, and no bytes. `StoredFormatsTest` covers reading the files. A layout also changes when a writer is only
+renamed or split, which then needs no gate. Three changes were tried, and each was caught: two fields swapped in the ledger's snapshot, a signed number made unsigned in an append, and a JSON field renamed.
+
 ## Two real builds
 
 `system-tests/upgrade/run` patches a copy of the source into a next release, with a kind of control entry, a field of the heartbeat and a format of control's snapshot behind version 2. Under load and in a guarded ramp, three nodes
