@@ -75,6 +75,9 @@ wait for an ack was 0.5 s, on a busy machine. With `--ungated` the first upgrade
 
 An epoch that only raises the version also made a restore doubt the large window around it, as if its build had changed. `RestoreTest` has that case.
 
+The simulator does not finalize. In one trial it did so every few seconds, and 399 of 400 seeds passed. In the other, the base computed a backfill of a retired owner's window, as the manual says, and the checker expected
+other totals. That seems to have nothing to do with the version, but it was not proven.
+
 ## What is left
 
 - The second build has no rule of the decoder, and the run is not part of `chaos`. It does not hold acks or windows to a limit.
