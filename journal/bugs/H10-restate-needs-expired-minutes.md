@@ -8,6 +8,6 @@
 
 **Fix.** Expired windows are left out, and the report counts only the others. A span in which all have expired is still refused.
 
-**Cost.** A copy that keeps minutes for longer than the cluster, as PostgreSQL may, gets the hour's correction and none for its minutes.
+**Cost.** A copy that keeps minutes for longer than the cluster, as PostgreSQL may, gets the hour's correction and none for its minutes. The sink [lists those](N-sink-keeps-unrestated-minutes.md).
 
 **Test.** `RestateCommandTest.aLargeWindowIsRestatedThoughItsSmallOnesHaveExpired`.

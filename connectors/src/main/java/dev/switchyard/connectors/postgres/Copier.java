@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -93,16 +94,25 @@ final class Copier {
      * Stores the adjustments up to a position, and returns how many were new. A restatement may take many pages, so all
      * from its first on are one transaction.
      */
-    long copyAdjustments(long throughPosition, Instant logTime) {
+    long copyAdjustments(long throughPosition, Instant logTime, Map<Long, Long> keptFromS) {
+        UnrestatedWindows unrestated = new UnrestatedWindows(sql, schema.selection(), keptFromS);
         LongAdder stored = new LongAdder();
         AtomicBoolean restated = new AtomicBoolean();
         AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), throughPosition, null, page -> {
-            page.adjustments().forEach(adjustment -> stage(adjustment, logTime));
-            if (page.adjustments().stream().anyMatch(each -> each.reason().equals("restated"))) {
-                restated.set(true);
+            for (Adjustment adjustment : page.adjustments()) {
+                stage(adjustment, logTime);
+                if (adjustment.reason().equals("restated")) {
+                    restated.set(true);
+                    unrestated.note(
+                            new Window(
+                                    Durations.parseSeconds(adjustment.window()),
+                                    adjustment.start().getEpochSecond()),
+                            adjustment.position());
+                }
             }
             if (!restated.get() || page.next() == throughPosition) {
                 adjustments.finish();
+                unrestated.list();
                 stored.add(sql.update(
                         "INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
                                 + Staging.LINE_COLUMNS

@@ -137,7 +137,8 @@ final class PostgresSink {
             boolean lastPass) {
         long throughPosition = extent.unfinished().wholeThrough(extent.adjustedThrough());
         uncorrected.add(extent.unfinished().lost());
-        adjustments += copier.copyAdjustments(throughPosition, now.logTime());
+        adjustments += copier.copyAdjustments(
+                throughPosition, now.logTime(), extent.history().keptFromS());
         if (throughPosition == extent.adjustedThrough()) {
             uncorrected.keepOnly(extent.unfinished().lost());
             copier.mergeValues(now, lastPass);

@@ -1,0 +1,57 @@
+package dev.switchyard.system.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.system.TestCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** PostgreSQL keeps windows for longer than the cluster does. */
+@Tag("long")
+class PostgresExpiryTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.of(3, Settings.of(List.of(2L, 4L), 8, 1, 1, 3));
+
+    @RegisterExtension
+    static final Children CHILDREN = new Children();
+
+    @Test
+    void aCopyOfAnExpiredWindowIsMissedOnceARestatementHasPassedItOver() throws Exception {
+        try (Postgres postgres = new Postgres(CHILDREN)) {
+            Object[] sink = {"sink", "postgres", "--once", "--database", postgres.url()};
+            Window large = Window.containing(4, Instant.now().getEpochSecond());
+            Instant time = Instant.ofEpochSecond(large.startS());
+            String missed = "SELECT window_s || ' ' || reason FROM switchyard.missed"
+                    + " WHERE tstzrange(since, until) @> '%s'::timestamptz".formatted(time);
+            Events.send(CLUSTER, Events.json("acme", "calls", 1, time, 1));
+            CLUSTER.done("deploy", "v2", "--set", "scale=10");
+            TestCluster.await(
+                    "the windows are sealed",
+                    () -> CLUSTER.api()
+                            .window(large, "-", Duration.ZERO)
+                            .state()
+                            .sealed());
+            CLUSTER.done(sink);
+            CLUSTER.done("retention", "--window", "2s=1s");
+            TestCluster.await(
+                    "the small window has expired",
+                    () -> catchThrowable(() -> CLUSTER.api().window(Events.window(time), "-", Duration.ZERO)) != null);
+            CLUSTER.done(sink);
+            assertThat(postgres.sql(missed)).isEmpty();
+
+            CLUSTER.done("restate", "--from", time, "--to", time.plusSeconds(4), "--with", "v2");
+            CLUSTER.done(sink);
+
+            assertThat(postgres.sql("SELECT window_s || ' ' || sum FROM switchyard.adjusted_totals ORDER BY 1"))
+                    .containsExactly("2 1", "4 10");
+            assertThat(postgres.sql(missed)).containsExactly("2 unrestated");
+        }
+    }
+}
