@@ -67,6 +67,19 @@ class RestatingBuildTest {
         assertThat(biller.user().statusOf(HttpUser.usagePath("unlucky", 10, large.startS(), large.endS())))
                 .isEqualTo(503);
 
+        Instant middle = start(large).plusSeconds(4);
+        assertThat(CLUSTER.run(
+                                "restate",
+                                "--from",
+                                start(large),
+                                "--to",
+                                middle,
+                                "--with",
+                                "fixed",
+                                "--later-backfills")
+                        .exits(1)
+                        .stderr())
+                .contains("--from " + start(large) + " --to " + end(large));
         CLUSTER.done("restate", "--from", start(large), "--to", end(large), "--with", "fixed", "--later-backfills");
 
         assertThat(biller.invoice("unlucky", large)).isEqualTo(" / calls 2 140");

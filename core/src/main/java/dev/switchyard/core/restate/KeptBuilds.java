@@ -36,6 +36,7 @@ public record KeptBuilds(RestateHost node) {
         if (within.isEmpty()) {
             throw Obstacle.refused("no window of this span has been restated, so their owners compute its backfills");
         }
+        RestateBounds.requireWholeRestatedWindows(asked, within, node.settings());
         keep(version, build);
         for (Restaters.Span span : within) {
             long fromS = Math.max(span.fromS(), asked.startS());

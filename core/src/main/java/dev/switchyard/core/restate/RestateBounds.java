@@ -59,6 +59,18 @@ public final class RestateBounds {
                                 innerFromS < innerUntilS ? ", or only " + options(innerFromS, innerUntilS) : ""));
     }
 
+    /** Or one backfill would be billed by one build in a small window, and by another in the large one around it. */
+    static void requireWholeRestatedWindows(Window span, List<Restaters.Span> restaters, Settings settings) {
+        Window wider = cutBy(span, settings).stream()
+                .filter(cut -> Restaters.lastOf(cut, restaters).isPresent())
+                .reduce(span, RestateBounds::covering);
+        if (!wider.equals(span)) {
+            throw Obstacle.refused(
+                    "the span holds only part of a restated window, whose backfills would stay with the other build. Give "
+                            + options(wider.startS(), wider.endS()));
+        }
+    }
+
     private static String options(long fromS, long untilS) {
         return "--from " + Instant.ofEpochSecond(fromS) + " --to " + Instant.ofEpochSecond(untilS);
     }
