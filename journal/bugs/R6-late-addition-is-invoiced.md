@@ -21,6 +21,6 @@ Any earlier addition may have been lost too, so the list has all of the build's 
 **Wrong guess.** At first the span was to be one for all sizes, as for an unfinished restatement. But the patch recomputes the unsealed hour, and that is then right while its sealed minutes are not.
 
 **What is left.** The ledger hears of it at the next tick, about a second after `status`. An addition that never comes, because its process has ended, is never reported.
-Nor is one of a replaced build that computes a restated window's backfill: that node stops the build, and names the waiting backfill in `status`.
+One of a [replaced build](N-replaced-build-adds-late.md) is.
 
 **Test.** `HostileJobsTest.anAdditionAfterItsWindowSealedIsReportedThroughARestartAndRestated` and `LateAdditionsTest`.

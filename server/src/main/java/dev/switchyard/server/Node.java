@@ -138,6 +138,7 @@ public final class Node implements AutoCloseable {
                 budget.limitsReached(),
                 failures.report(),
                 refusals.join().awaited(),
+                workers.unrecordedLateUses(),
                 tls == null ? null : tls.expires());
         ControlPlane control =
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));

@@ -69,6 +69,16 @@ class LateAdditionsTest {
     }
 
     @Test
+    void whatOpenedAfterALaterBuildsFenceIsSpared() {
+        ownFrom(10, CANARY, null);
+        timeline = timeline.withTick(START_S + 35)
+                .withEpoch(CANARY, Map.of(), null, LedgerOrder.fence("v2", START_S + 35, "v2-b2"), SETTINGS);
+        doubt(0);
+
+        assertThat(refused("acme")).isEqualTo(".xxx...... ..");
+    }
+
+    @Test
     void aRecomputeAndARestatementEachPutTheirOwnWindowsRight() {
         ownFrom(10, CANARY, null);
         doubt(0);

@@ -9,9 +9,15 @@ import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Window;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -32,6 +38,32 @@ class RestatingBuildTest {
                 throw new IllegalStateException("13");
             }
             meters.add("calls", event.value().multiply(BigDecimal.TEN));
+        }
+    }
+
+    /** Adds a 7 only once the file {@code signal} exists. */
+    public static final class Tardy implements Job {
+        private Path signal = Path.of("");
+
+        @Override
+        public void configure(Map<String, String> settings) {
+            signal = Path.of(settings.get("signal"));
+        }
+
+        @Override
+        public void process(Event event, Meters meters) {
+            if (event.value().intValueExact() == 7) {
+                Executors.newSingleThreadScheduledExecutor()
+                        .scheduleWithFixedDelay(() -> addIfSignalled(meters), 0, 100, TimeUnit.MILLISECONDS);
+            } else {
+                meters.addAsSent();
+            }
+        }
+
+        private void addIfSignalled(Meters meters) {
+            if (Files.exists(signal)) {
+                meters.addAsSent();
+            }
         }
     }
 
@@ -83,5 +115,23 @@ class RestatingBuildTest {
         CLUSTER.done("restate", "--from", start(large), "--to", end(large), "--with", "fixed", "--later-backfills");
 
         assertThat(biller.invoice("unlucky", large)).isEqualTo(" / calls 2 140");
+    }
+
+    @Test
+    void itsLateAdditionSpoilsTheInvoiceThoughItsVersionIsRetired() throws IOException {
+        Window large = Window.containing(10, Instant.now().getEpochSecond() - 1800);
+        Path signal = CLUSTER.dir().resolve("add-now");
+        CLUSTER.done("deploy", "tardy", "--jar", CLUSTER.jar(Tardy.class), "--set", "signal=" + signal);
+        CLUSTER.done("restate", "--from", start(large), "--to", end(large), "--with", "tardy");
+        CLUSTER.done("retire", "tardy");
+        biller.backfill(List.of(event("short", start(large), 1), event("short", start(large), 7)));
+        assertThat(biller.invoice("short", large)).isEqualTo(" / calls 1 1");
+
+        Files.createFile(signal);
+
+        String usage = HttpUser.usagePath("short", 10, large.startS(), large.endS());
+        TestCluster.await("the invoice is refused", () -> biller.user().statusOf(usage) == 410);
+        CLUSTER.done("restate", "--from", start(large), "--to", end(large), "--with", "v1");
+        assertThat(biller.invoice("short", large)).isEqualTo(" / calls 2 8");
     }
 }

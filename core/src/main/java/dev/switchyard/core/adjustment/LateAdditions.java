@@ -7,6 +7,7 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -61,11 +62,12 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
 
     private void addOwned(LedgerOrder order, long sizeS, long firstS, List<LostCorrection> doubts) {
         List<Epoch> epochs = routing.epochs();
+        long lastS = lastCommitS(order);
         for (int i = 0; i < epochs.size(); i++) {
             Epoch epoch = epochs.get(i);
             long fromS = Math.max(firstS, epoch.effectiveFromS());
             long nextS = Math.min(
-                    order.atS() + 1, i + 1 < epochs.size() ? epochs.get(i + 1).effectiveFromS() : Long.MAX_VALUE);
+                    lastS + 1, i + 1 < epochs.size() ? epochs.get(i + 1).effectiveFromS() : Long.MAX_VALUE);
             if (fromS >= nextS) {
                 continue;
             }
@@ -79,6 +81,18 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
                 join(within(fromS, untilS, sizeS, guard.candidate(), epoch.guardedBuckets()), doubts);
             }
         }
+    }
+
+    /** The build has no rows in windows that open after this: the order's time, or a later build's fence. */
+    private long lastCommitS(LedgerOrder doubt) {
+        return routing.epochs().stream()
+                .map(Epoch::order)
+                .filter(Objects::nonNull)
+                .filter(fence -> fence.kind() == LedgerOrder.Kind.FENCE
+                        && fence.version().equals(doubt.version())
+                        && Build.isOlder(doubt.build(), fence.build()))
+                .mapToLong(LedgerOrder::atS)
+                .reduce(doubt.atS(), Math::min);
     }
 
     /** Also where it made no row, which is how such a loss mostly looks. */

@@ -120,10 +120,8 @@ public record Config(
         return new Config(revision + 1, versions, ramp, changed, tokens, lateUses, keptBuilds);
     }
 
-    /** Drops those of builds that have been replaced. */
     Config withLateUse(String build, WorkerReport.Stuck use) {
         Map<String, WorkerReport.Stuck> byBuild = new TreeMap<>(lateUses);
-        byBuild.keySet().retainAll(builds().values().stream().map(Build::id).toList());
         byBuild.put(build, use);
         return new Config(revision + 1, versions, ramp, retention, tokens, byBuild, keptBuilds);
     }

@@ -120,33 +120,41 @@ final class VersionRules {
         }
     }
 
-    /** Any of its earlier events may have lost an addition too, to a thread that was slower still or died with its process. */
+    /**
+     * Any of its earlier events may have lost an addition too, to a thread that was slower still or died with its process.
+     * A build that is replaced or retired still runs for a while, and for the backfills of the windows that it restated.
+     */
     void usedLate(Change.LateUse use) {
-        Build build = state.config.builds().get(use.version());
-        if (build == null
-                || !build.id().equals(use.build())
-                || state.config.lateUses().containsKey(build.id())) {
+        Build present = state.config.builds().get(use.version());
+        boolean isPresent = present != null && present.id().equals(use.build());
+        if (state.config.lateUses().containsKey(use.build()) || !(isPresent || use.tellsLedger())) {
             return;
         }
         String windows = "%s's windows until %s may lack additions, as may older ones that it backfilled or restated"
                 .formatted(use.version(), Words.time(state.timeS()));
         state.config = state.config.withLateUse(
-                build.id(),
+                use.build(),
                 WorkerReport.Stuck.withoutEvent(0, Words.time(state.timeS()), windows + ": " + use.error()));
         state.note(
-                actor, "late_use", windows + ", since build " + build.id() + " added after process had returned", null);
+                actor,
+                "late_use",
+                windows + ", since build " + use.build() + " added after process had returned",
+                null);
         if (use.tellsLedger()) {
-            new RecomputeRules(state, actor)
-                    .give(LedgerOrder.doubt(use.version(), state.timeS(), build.id(), runsSinceS(use.version())));
+            long fencedS = isPresent && state.unfenced().contains(use.version()) ? state.timeS() : fencedAtS(use);
+            long sinceS = Math.max(0, fencedS - MOST_UNFENCED_S);
+            new RecomputeRules(state, actor).give(LedgerOrder.doubt(use.version(), state.timeS(), use.build(), sinceS));
         }
     }
 
-    /** No later than when the version's build could first commit. Its first build has no fence, and gets 0. */
-    private long runsSinceS(String version) {
-        long fencedS = state.unfenced().contains(version)
-                ? state.timeS()
-                : new Recomputes(state.timeline, state.settings).fencedAtS(version);
-        return Math.max(0, fencedS - MOST_UNFENCED_S);
+    /** The last fence that is no later than the build's own. A version's first build has none, and gets 0. */
+    private long fencedAtS(Change.LateUse use) {
+        return new Recomputes(state.timeline, state.settings)
+                .ordersAfter(0, LedgerOrder.Kind.FENCE, use.version()).stream()
+                        .filter(fence -> !Build.isOlder(use.build(), fence.build()))
+                        .mapToLong(LedgerOrder::atS)
+                        .max()
+                        .orElse(0);
     }
 
     /** The version may be retired, since releases up to 0.4 left this to the upgrade. */

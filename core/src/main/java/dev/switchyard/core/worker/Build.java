@@ -21,6 +21,10 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
         return version + BEFORE_REVISION + revision;
     }
 
+    public static String versionOf(String id) {
+        return id.substring(0, id.lastIndexOf(BEFORE_REVISION));
+    }
+
     /** No later build of the version is older than this. */
     public static String idAfter(String version, String id) {
         return id(version, revision(id) + 1);

@@ -83,6 +83,7 @@ final class LocalReplicas {
                 now.limitsReached(),
                 now.failures(),
                 now.awaitsRefusalsOf(),
+                now.lateUses(),
                 clock.witnessedMs(),
                 clock.isSynchronized(),
                 now.certificateExpires(),

@@ -3,6 +3,7 @@ package dev.switchyard.server.control;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a node's {@link Heartbeat} says of its machine. */
@@ -15,4 +16,5 @@ public record Vitals(
         List<String> limitsReached,
         List<String> failures,
         List<String> awaitsRefusalsOf,
+        Map<String, String> lateUses,
         @Nullable Instant certificateExpires) {}

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,13 +42,23 @@ final class LateUses {
         return use == null ? null : use.asLateUse();
     }
 
+    /** Control's own records lack the mark, as do those that releases up to 0.4 stored. */
+    Map<String, String> unrecorded() {
+        return byBuild.entrySet().stream()
+                .filter(use -> use.getValue().spoilsCommits())
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, use -> use.getValue().error()));
+    }
+
     /** Control's word replaces this node's own, since it names the windows. */
     void adopt(Map<String, WorkerReport.Stuck> recorded) {
         byBuild.putAll(recorded);
     }
 
     synchronized void add(Build build, String error) {
-        if (byBuild.putIfAbsent(build.id(), WorkerReport.Stuck.withoutEvent(0, Instant.now(), error)) == null) {
+        WorkerReport.Stuck use =
+                WorkerReport.Stuck.withoutEvent(0, Instant.now(), error).asLateUse();
+        if (byBuild.putIfAbsent(build.id(), use) == null) {
             LOG.error("Totals of build {} may lack additions: {}", build.id(), error);
             try {
                 Disk.writeRecord(file, new Stored(byBuild));

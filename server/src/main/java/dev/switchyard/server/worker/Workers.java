@@ -97,6 +97,11 @@ public final class Workers implements AutoCloseable {
                 .toList();
     }
 
+    /** By build, the errors of the late uses that this node has seen and control has yet to record. */
+    public Map<String, String> unrecordedLateUses() {
+        return lateUses.unrecorded();
+    }
+
     private void look(ClusterLink link, Runnable onChange) {
         long nowMs = Loop.nowMs();
         shadowsWantedAtMs.values().removeIf(wantedMs -> nowMs - wantedMs > IDLE_SHADOW_MS);

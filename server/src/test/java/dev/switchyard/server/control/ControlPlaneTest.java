@@ -260,6 +260,7 @@ class ControlPlaneTest {
                         List.of(),
                         List.of(),
                         List.of(),
+                        Map.of(),
                         null));
         plane.start(new Host());
         return plane;

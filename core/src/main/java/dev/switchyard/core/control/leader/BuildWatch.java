@@ -68,19 +68,10 @@ final class BuildWatch {
 
     /** The late uses that a node knows of, and control does not. */
     List<Change.LateUse> lateUses(Heartbeat beat) {
-        return beat.workers().stream()
-                .flatMap(report -> report.stuck().stream()
-                        .filter(stuck -> stuck.spoilsCommits() && isUnrecorded(report))
-                        .limit(1)
-                        .map(stuck -> new Change.LateUse(report.lane().version(), report.build(), stuck.error(), true)))
+        return beat.lateUses().entrySet().stream()
+                .filter(use -> !state.config.lateUses().containsKey(use.getKey()))
+                .map(use -> new Change.LateUse(Build.versionOf(use.getKey()), use.getKey(), use.getValue(), true))
                 .toList();
-    }
-
-    private boolean isUnrecorded(WorkerReport report) {
-        Build build = state.config.builds().get(report.lane().version());
-        return build != null
-                && build.id().equals(report.build())
-                && !state.config.lateUses().containsKey(build.id());
     }
 
     /** Whether every node that is {@link #atWork} runs the build under that name. */

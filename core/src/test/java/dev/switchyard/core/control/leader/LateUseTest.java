@@ -1,9 +1,11 @@
 package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.TrailEntry;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
@@ -32,13 +34,9 @@ class LateUseTest {
         rig.run(100);
         rig.deployed("v2").run(100);
         Build bad = rig.state.config().builds().get("v2");
-        var late = List.of(WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, JobCall.LATE_USE)
-                .asLateUse());
-        rig.worker = (node, ok) -> node.equals("n1") && ok.build().equals(bad.id())
-                ? new WorkerReport(ok.lane(), ok.build(), false, null, 0, late, 0)
-                : ok;
+        rig.lateUses.put("n1", Map.of(bad.id(), JobCall.LATE_USE));
         rig.run(5);
-        rig.worker = (node, ok) -> ok;
+        rig.lateUses.clear();
         rig.failOver();
         rig.run(5);
 
@@ -56,5 +54,25 @@ class LateUseTest {
                 .singleElement()
                 .asString()
                 .startsWith(windows);
+    }
+
+    @Test
+    void eachReplacedBuildIsDoubtedOnceAndFromItsOwnStart() {
+        rig.deployed("v2").run(400);
+        String first = rig.state.config().builds().get("v2").id();
+        rig.done(new Command.Patch("v2", null, Map.of("try", "2"), null));
+        rig.run(400);
+        String second = rig.state.config().builds().get("v2").id();
+        long secondFencedS = rig.state.timeline().routing().newest().order().atS();
+        rig.done(new Command.Patch("v2", null, Map.of("try", "3"), null));
+        rig.run(5);
+
+        rig.lateUses.put("n1", Map.of(first, JobCall.LATE_USE, second, JobCall.LATE_USE));
+        rig.run(10);
+
+        assertThat(rig.state.timeline().routing().epochs().stream().map(Epoch::order))
+                .filteredOn(order -> order != null && order.kind() == LedgerOrder.Kind.DOUBT)
+                .extracting(LedgerOrder::build, LedgerOrder::replayAfterS)
+                .containsExactlyInAnyOrder(tuple(first, 0L), tuple(second, secondFencedS - 300));
     }
 }

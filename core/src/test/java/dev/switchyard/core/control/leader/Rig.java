@@ -78,6 +78,7 @@ final class Rig {
 
     final Set<String> warmingUp = new HashSet<>();
     final Map<String, List<String>> awaitsRefusalsOf = new HashMap<>();
+    final Map<String, Map<String, String>> lateUses = new HashMap<>();
     final Map<String, List<String>> failures = new HashMap<>();
     final Set<String> behindInLedger = new HashSet<>();
     /** By node, a group that invited it and gave the move up. */
@@ -299,6 +300,7 @@ final class Rig {
                                 List.of(),
                                 failures.getOrDefault(name, List.of()),
                                 awaitsRefusalsOf.getOrDefault(name, List.of()),
+                                lateUses.getOrDefault(name, Map.of()),
                                 witness.timeMs(nowMs),
                                 !unsynchronized.contains(name),
                                 certificates.get(name),
