@@ -171,8 +171,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         if (founder.decide(!host.replicas().isEmpty(), poller::peek) || folder.founding()) {
             folder.founding(true);
             steward.found();
+            copy.confirmFounding();
             folder.founding(false);
-            copy.confirm();
         }
         poller.start();
         pauses.scheduleWithFixedDelay(founder::knock, 0, Founder.KNOCK_EVERY_MS, TimeUnit.MILLISECONDS);

@@ -30,6 +30,7 @@ final class ViewCopy {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> known = new CompletableFuture<>();
     private final AtomicBoolean unsaved = new AtomicBoolean();
+    private final Object writing = new Object();
     private volatile View view;
 
     ViewCopy(Charter charter, Path file, Executor disk) {
@@ -73,7 +74,13 @@ final class ViewCopy {
         }
     }
 
-    void confirm() {
+    /** Returns once the copy is saved, since until control has a leader no other node could give it back. */
+    void confirmFounding() throws IOException {
+        write();
+        known.complete(null);
+    }
+
+    private void confirm() {
         if (!unsaved.getAndSet(true)) {
             disk.execute(this::save);
         }
@@ -91,10 +98,17 @@ final class ViewCopy {
     private void save() {
         unsaved.set(false);
         try {
-            View saved = new View(view.config(), view.roster(), Timeline.EMPTY);
-            Disk.replace(file, writer.update(saved, View.Position.NOTHING).bytes());
+            write();
         } catch (IOException e) {
             LOG.warn("Cannot save {}: {}", file, e.toString());
+        }
+    }
+
+    private void write() throws IOException {
+        // A founding may write while a peek's update is being saved.
+        synchronized (writing) {
+            View saved = new View(view.config(), view.roster(), Timeline.EMPTY);
+            Disk.replace(file, writer.update(saved, View.Position.NOTHING).bytes());
         }
     }
 }

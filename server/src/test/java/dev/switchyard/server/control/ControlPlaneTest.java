@@ -132,6 +132,22 @@ class ControlPlaneTest {
         assertThat(founded).isEqualTo(GROUPS);
     }
 
+    /** Otherwise a founder that lost its disk just then would never hear of its replicas, for which the others wait. */
+    @Test
+    void aFoundingIsNotOverUntilTheFounderCanTellOthersOfTheClusterAfterARestart() throws Exception {
+        foundersSay.putAll(Map.of("n1", newDisk(1), "n2", newDisk(2)));
+        Path obstacle = Files.createDirectories(data.resolve("control/view/obstacle"));
+        assertThatThrownBy(() -> start("a", true).close()).isInstanceOf(IOException.class);
+        Files.delete(obstacle);
+        Files.delete(data.resolve("control/view"));
+
+        ControlPlane restarted = start("a", true);
+        try (restarted) {
+            assertThat(handlers.get(Methods.PEEK).handle(Methods.pack(View.Position.NOTHING)))
+                    .isCompleted();
+        }
+    }
+
     @Test
     void anEmptyFolderFoundsNothingUnlessToldTo() throws Exception {
         start("a", false).close();
