@@ -1,7 +1,6 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.JobVersion.Stage;
-import java.util.List;
 
 /** Gives a state that an earlier release left what today's rules take for granted. */
 final class UpgradeRules {
@@ -20,14 +19,17 @@ final class UpgradeRules {
             state.note(actor, "deploy", base.name() + " is back from retirement, as the base of a ramp", null);
         }
         new RampRules(state, actor).guardOlderPlan();
-        List<TrailEntry> trail = state.trail(Long.MAX_VALUE, Integer.MAX_VALUE);
         for (JobVersion version : state.config.versions()) {
-            boolean patched = trail.stream()
-                    .anyMatch(entry ->
-                            entry.action().equals("patch") && entry.detail().startsWith(version.name() + " "));
-            if (patched && version.stage() == Stage.DEPLOYED) {
+            if (mayBePatched(version.name()) && version.stage() == Stage.DEPLOYED) {
                 state.setUnfenced(version.name(), true);
             }
         }
+    }
+
+    /** Release 0.3 left no other trace of a patch than this line, which a refused one has too. */
+    boolean mayBePatched(String version) {
+        return state.trail(Long.MAX_VALUE, Integer.MAX_VALUE).stream()
+                .anyMatch(entry ->
+                        entry.action().equals("patch") && entry.detail().startsWith(version + " "));
     }
 }

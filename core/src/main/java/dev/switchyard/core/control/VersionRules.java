@@ -161,7 +161,10 @@ final class VersionRules {
     Outcome keep(String name, String id) {
         if (!state.config.keptBuilds().containsKey(id)) {
             JobVersion version = state.config.version(name);
-            if (version == null || !(version.build().id().equals(id) || id.equals(Build.unrecordedId(name)))) {
+            // Release 0.3 recorded only the version, whose build is certain only if it has had no other.
+            boolean isOnlyBuild =
+                    id.equals(Build.unrecordedId(name)) && !new UpgradeRules(state, actor).mayBePatched(name);
+            if (version == null || !(version.build().id().equals(id) || isOnlyBuild)) {
                 throw Refusal.because("a patch has replaced " + id + "; run it again");
             }
             String jar = version.build().jarSha256();

@@ -55,4 +55,14 @@ class KeptBuildsTest {
 
         assertThat(rig.state.config().keptBuilds()).containsEntry(Build.unrecordedId("v2"), build);
     }
+
+    @Test
+    void aVersionThatWasPatchedDoesNotStandForWhatItRestatedUnderRelease03() {
+        rig.deployed("v3");
+        rig.done(new Command.Patch("v3", null, Map.of("scale", "1000"), null));
+        rig.run(5);
+
+        assertThat(rig.refused(new Command.KeepBuild("v3", Build.unrecordedId("v3"))))
+                .contains("a patch has replaced");
+    }
 }
