@@ -51,6 +51,12 @@ public final class BackupCommand extends ClusterCommand {
     @Option(names = "--drop-late", description = "With --close: go on although the late list has unbilled events.")
     private boolean dropLate;
 
+    @Option(
+            names = "--allow-incomplete",
+            description =
+                    "Go on although a log stays down. A cluster that is restored from the file calls all invoices of that log's tenants incomplete.")
+    private boolean allowIncomplete;
+
     private BackupParser written = new BackupParser();
     private long fetched;
     private long identities;
@@ -92,16 +98,21 @@ public final class BackupCommand extends ClusterCommand {
         return report(start, leavesLate);
     }
 
-    /** An election passes. If a log stays down, the history is worth saving without its word. */
-    private static Start startOnceLogsAnswer(ClusterApi api) throws InterruptedException {
+    /** An election passes. A log that stays down would spoil the file, which may be a good earlier backup. */
+    private Start startOnceLogsAnswer(ClusterApi api) throws InterruptedException {
         long deadlineNs = System.nanoTime() + SILENT_LOG_PATIENCE.toNanos();
-        while (true) {
-            Start start = api.get("/v1/backup", Start.class);
-            if (start.silentLogs() == 0 || System.nanoTime() - deadlineNs >= 0) {
-                return start;
-            }
+        Start start = api.get("/v1/backup", Start.class);
+        while (start.silentLogs() > 0 && System.nanoTime() - deadlineNs < 0) {
             Thread.sleep(RECHECK.toMillis());
+            start = api.get("/v1/backup", Start.class);
         }
+        if (start.silentLogs() > 0 && !allowIncomplete) {
+            throw Failure.refused(
+                    "nothing was saved: " + Text.count(start.silentLogs(), "log")
+                            + " did not answer, and may hold accepted backfills that the file would lack."
+                            + " `switchyard status` shows which. If that cannot be mended, name a new file and add --allow-incomplete");
+        }
+        return start;
     }
 
     static Optional<String> silence(Start start) {
@@ -109,7 +120,7 @@ public final class BackupCommand extends ClusterCommand {
                 ? Optional.empty()
                 : Optional.of(
                         "WARNING: " + Text.count(start.silentLogs(), "log") + " did not answer when the backup began."
-                                + " It may lack backfills that they had accepted, and cannot say whose.");
+                                + " It may lack backfills that they had accepted, so all restored invoices of their tenants are incomplete.");
     }
 
     /** A closed cluster can put neither right. */

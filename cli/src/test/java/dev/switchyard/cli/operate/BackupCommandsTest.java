@@ -102,6 +102,20 @@ class BackupCommandsTest {
     }
 
     @Test
+    @Tag("long")
+    void aBackupIsRefusedWhileALogStaysSilent() {
+        Start heard = start(nowS - 3600, nowS);
+        Start silent = new Start(
+                "cluster", SETTINGS, heard.retention(), heard.history(), 0, 1, Unfinished.NONE, List.of(), 1, false);
+        node.removeContext("/v1/backup");
+        node.createContext("/v1/backup", call -> reply(call, 200, silent));
+
+        assertThat(run("backup", dir.resolve("spoiled"))).isEqualTo(1);
+        assertThat(said.toString()).contains("1 log did not answer", "--allow-incomplete");
+        assertThat(dir.resolve("spoiled")).doesNotExist();
+    }
+
+    @Test
     void aBackupAsksAgainWhileALogIsSilentAndARestoreWarnsOfOneThatStayedSo() throws IOException {
         Start heard = start(nowS - 3600, nowS);
         Start silent = new Start(

@@ -35,9 +35,9 @@ public record WaitingBackfills(long serial, BucketSet buckets, long fromS, long 
         return new WaitingBackfills(serial, BucketSet.of(buckets.stream()), timesS.getMin(), timesS.getMax() + 1);
     }
 
-    /** For a log that cannot be asked: the ledger knows which of its buckets are held, but not at what events. */
-    public static WaitingBackfills heldAt(BackfillCursor cursor, long nowS) {
-        return new WaitingBackfills(Long.MAX_VALUE, held(cursor, Long.MAX_VALUE), 0, nowS);
+    /** For a log that cannot be asked: any of its buckets may wait, at any time so far. */
+    public static WaitingBackfills unknown(BucketSet buckets, long nowS) {
+        return new WaitingBackfills(Long.MAX_VALUE, buckets, Long.MIN_VALUE / EventFormat.NANOS_PER_SECOND, nowS);
     }
 
     /** Without the buckets that are recorded this far. It may have none left. */

@@ -31,8 +31,8 @@ public sealed interface BackupRecord {
      * @param logsAhead how many logs could not vouch that the ledger had all their events and backfills; null if the
      *     release that took the backup did not ask them
      * @param unfinished as of {@code adjustedThrough}
-     * @param waiting the accepted backfills that it lacks, as far as is known
-     * @param silentLogs how many did not answer, and so may have had more of those
+     * @param waiting the accepted backfills that it may lack
+     * @param silentLogs how many did not answer, so that all their buckets are listed as waiting
      * @param closed whether every log had been closed to events; null if the release that took it could not close any
      */
     record Start(

@@ -71,6 +71,12 @@ public final class LogQuestions {
         requireLeading(logs, log);
         // In this order, so that a log which says that it is closed has taken no backfill since.
         return logs.due(log, count)
+                .thenApply(due -> {
+                    if (due.dueS() == LogDue.UNKNOWN) {
+                        throw new RpcException(RpcException.Kind.FAILED, "a log has split off, and is not asked");
+                    }
+                    return due;
+                })
                 .thenCompose(due -> logs.hasRecorded(log, OptionalInt.empty(), BackfillBacklog.PATIENCE)
                         .thenCompose(recorded -> recorded
                                 ? CompletableFuture.completedFuture(due)

@@ -41,14 +41,16 @@ public final class BackfillBacklog {
         return adjustments
                 .cut()
                 .thenCompose(cut -> behind(
-                        logsOf(tenant, settings.partitioner(), cut.cursors().size()),
+                        logsOf(
+                                Partitioner.bucket(tenant),
+                                settings.partitioner(),
+                                cut.cursors().size()),
                         cut.cursors().size(),
                         new Encoder().putVarint(Partitioner.bucket(tenant)).bytes()));
     }
 
     /** A backfill stays in the log that took it, so the logs from before each split count too. */
-    static IntStream logsOf(String tenant, Partitioner founded, int logs) {
-        int bucket = Partitioner.bucket(tenant);
+    static IntStream logsOf(int bucket, Partitioner founded, int logs) {
         return IntStream.iterate(founded.logs(), count -> count <= logs, count -> 2 * count)
                 .flatMap(count -> IntStream.range(0, founded.spread())
                         .map(way -> founded.withLogs(count).log(bucket, way * founded.stride())))

@@ -10,7 +10,9 @@ import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The calls behind {@code switchyard backup} and {@code switchyard restore}. */
 public final class BackupRoutes {
@@ -75,24 +78,27 @@ public final class BackupRoutes {
                 cut.newest(),
                 logsAhead,
                 cut.unfinished(),
-                waiting(dues, cut.cursors(), history.newest().timeS()),
+                waiting(
+                        dues,
+                        cut.cursors(),
+                        Math.max(history.newest().timeS(), link.timeline().timeS())),
                 (int) dues.stream().filter(Optional::isEmpty).count(),
                 history.newest().routing().closed()
                         && dues.stream()
                                 .allMatch(due -> due.filter(LogDue::closed).isPresent())));
     }
 
-    private static List<WaitingBackfills> waiting(
-            List<Optional<LogDue>> dues, List<BackfillCursor> cursors, long nowS) {
-        return WaitingBackfills.merged(IntStream.range(0, dues.size())
+    private List<WaitingBackfills> waiting(List<Optional<LogDue>> dues, List<BackfillCursor> cursors, long nowS) {
+        Partitioner founded = charter.settings().partitioner();
+        BucketSet unheard = BucketSet.of(BucketSet.ALL.stream()
+                .filter(bucket -> BackfillBacklog.logsOf(bucket, founded, dues.size())
+                        .anyMatch(log -> dues.get(log).isEmpty())));
+        Stream<WaitingBackfills> heard = IntStream.range(0, dues.size())
                 .boxed()
-                .flatMap(log ->
-                        dues
-                                .get(log)
-                                .map(LogDue::waiting)
-                                .orElse(List.of(WaitingBackfills.heldAt(cursors.get(log), nowS)))
-                                .stream()
-                                .map(each -> each.after(cursors.get(log))))
+                .flatMap(log -> dues.get(log).stream()
+                        .flatMap(due -> due.waiting().stream())
+                        .map(each -> each.after(cursors.get(log))));
+        return WaitingBackfills.merged(Stream.concat(heard, Stream.of(WaitingBackfills.unknown(unheard, nowS)))
                 .toList());
     }
 

@@ -22,7 +22,7 @@ class BackfillBacklogTest {
                                     Partitioner.bucket("t" + tenant),
                                     founded.withLogs(logs).shift(text, 0, text.length)));
                 }
-                assertThat(BackfillBacklog.logsOf("t" + tenant, founded, logs))
+                assertThat(BackfillBacklog.logsOf(Partitioner.bucket("t" + tenant), founded, logs))
                         .containsExactlyInAnyOrderElementsOf(used);
             }
         }
