@@ -1,18 +1,25 @@
 #!/usr/bin/env python3
-"""Makes each known mistake in a scratch copy of the source, and counts the seeds that catch it.
+"""Makes each known mistake in a scratch copy of the source, and finds a seed that catches it.
 
-usage: simulator/mistakes.py [--seeds 200] [--threads 4] [WORD]    (WORD picks mistakes by name)
+usage: simulator/mistakes.py [--seeds 3000] [--jobs CORES] [--save] [PATTERN]    (PATTERN picks mistakes by name)
 
-It exits non-zero if a mistake survives, or no longer fits the source.
+It tries the seed in mistakes.json first, and then searches. Any change to what is simulated gives the seeds other
+runs, so the search can take longer until --save records new ones. It exits non-zero if a mistake survives, or no
+longer fits the source.
 """
 import argparse
+import json
+import os
 import re
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+SEEDS = ROOT / "simulator/mistakes.json"
+MODULES = ("core", "storage", "server", "simulator")
 
 # An edit is (class, old text, new text). Spacing in the old text does not matter.
 NOTE_FIRST_COMMITS = [
@@ -206,6 +213,9 @@ MISTAKES = {
         ("Sealing", "return held == null ? sealedS.applyAsLong(owner) >= sealsAtS : covers(held, window, routing, settings);",
          "return held != null || sealedS.applyAsLong(owner) >= sealsAtS;"),
     ],
+    "a guard ends while a hold keeps a window that it has cleared from sealing": [
+        ("Guarding", "replacements.keepsGuards() ? progress.sealedThroughS() : progress.allSealedS()", "progress.allSealedS()"),
+    ],
     "a patch has no fence": [
         ("Replacements", "case FENCE -> patches.put(version, order);", "case FENCE -> {}"),
     ],
@@ -246,56 +256,144 @@ MISTAKES = {
     "a version retires by log time alone": [
         ("RetirementCheck", "if (ledger == null ||", "if (endsAtS > 0) { return null; } if (ledger == null ||"),
     ],
+    # Corrections, invoices and restores. The ids are those of journal/bugs.
+    "W2: usage reads the adjustments before their windows have sealed": [
+        ("UsageTotals", "|| check.predatesSealing()", ""),
+    ],
+    "W3: a refused patch counts as other code": [
+        ("RepairDriver", "new LaterChanges(state, terms).hasMovedOn()", "null"),
+    ],
+    "W4: a restated window's backfill goes to its version's present build": [
+        ("BackfillStep", "restater.version(), restater.build())",
+         "restater.version(), deployed.contains(restater.version()) ? null : restater.build())"),
+    ],
+    "W5: a restated window's backfill goes to the base once that version is retired": [
+        ("BackfillStep", "if (restater != null) {", "if (restater != null && deployed.contains(restater.version())) {"),
+    ],
+    "W7: a backup does not list the backfills that wait": [
+        ("BackupRecord", "waiting.stream().map(WaitingBackfills::lost)", "Stream.empty()"),
+    ],
+    "W7: a backup takes a silent log to have no waiting backfills": [
+        ("BackupRoutes", "WaitingBackfills.unknown(unheard, nowS)", "WaitingBackfills.unknown(BucketSet.NONE, nowS)"),
+    ],
+    "W8: a restored cluster is complete from its founding": [
+        ("Restoration", "Math.max(begunS, progress.firstTickS())", "progress.firstTickS()"),
+    ],
+    "W9: a tolerance compares only how many members there are": [
+        ("Differences", "guard.byMember()", "false"),
+    ],
+    # The command's steps are the simulator's own, so this one edits its copy of them.
+    "W10: export guesses from `as_of` that an incomplete window has sealed": [
+        ("Accountant", 'window.path("settled").asBoolean()',
+         'window.has("settled") && Instant.parse(window.get("as_of").asText()).getEpochSecond() >= simulation.settings'
+         '.sealsAtS(new Window(tile.sizeS(), Instant.parse(window.get("start").asText()).getEpochSecond()))'),
+    ],
+    "W19: an abandoned restatement leaves no mark": [
+        ("LostCorrections", "add(LostCorrection.of(span))", "{}"),
+    ],
+    "R3: a mend drops a backup's peaks": [
+        ("Recount", "parts.values().forEach(part -> writeAmountsAlone(part, peaks));", ""),
+    ],
+    "R4: abandoning drops a mend that has not been tried": [
+        ("StaleBackfills", "list().removeIf(hopeless::contains);", "forgetWithin(fromS, untilS);"),
+    ],
+    "an invoice does not ask a log that has just split off": [
+        ("LogQuestions", "&& due.dueS() != LogDue.UNKNOWN", ""),
+    ],
+    "sealed usage does not wait for confirmed backfills": [
+        ("UsageRoute", "if (!recorded) {", "if (false) {"),
+    ],
+    "sealed usage does not wait for a mend": [
+        ("InvoiceCheck", "if (standing.stale()) {", "if (false) {"),
+    ],
+    "sealed usage takes half a restatement": [
+        ("InvoiceCheck", "restatedInPart = span", "{}"),
+    ],
+    "a recompute leaves its windows' backfills as they are": [
+        ("StaleBackfills", "boolean stale = reached &&", "boolean stale = false &&"),
+    ],
+    "a restatement is recorded though another has overtaken it": [
+        ("AdjustmentBook", "!isOvertaken(block, basis.from())", "true"),
+    ],
+    "a restatement leaves out the backfills that came while it ran": [
+        ("Restatement", "if (!cut().cursors().equals(before)) {", "if (false) {"),
+    ],
+    "a restated peak is merged after its window's neighbours": [
+        ("SpanAdjustments", "if (row.state().replaces()) {", "if (false) {"),
+    ],
+    "a period takes an incomplete window though a backup has its parts": [
+        ("PartlyRestored", "boolean lacking =", "boolean lacking = false; boolean unused ="),
+    ],
+    "a restore forgets the corrections that were unfinished": [
+        ("Restoration", "start.inherited().restoreTo(archive.adjustments.view().store());", ""),
+    ],
 }
 
 
 def source_of(name):
-    (path,) = [path for module in ("core", "storage", "simulator") for path in (ROOT / module / "src/main").rglob(name + ".java")]
+    """A class's name, with its last packages if that is not unique: `ledger/Replacements`."""
+    (path,) = [path for module in MODULES for path in (ROOT / module / "src/main").rglob(name + ".java")]
     return path
 
 
 def make(edits, scratch, classpath):
-    """Compiles the edited classes into the scratch folder."""
+    """Compiles the edited classes, and no others, into the scratch folder."""
     for name, old, new in edits:
-        copy = scratch / (name + ".java")
+        copy = scratch / source_of(name).name
         text = (copy if copy.exists() else source_of(name)).read_text()
         text, found = re.subn(r"\s*".join(map(re.escape, old.split())), lambda _: new, text)
         if found != 1:
             raise LookupError(f"{name} has '{old}' {found} times")
         copy.write_text(text)
-    subprocess.run(["javac", "-nowarn", "-cp", classpath, "-d", scratch, *scratch.glob("*.java")], check=True)
+    command = ["javac", "-J-XX:TieredStopAtLevel=1", "-nowarn", "-proc:none", "-cp", classpath, "-d", scratch]
+    compiled = subprocess.run(command + list(scratch.glob("*.java")), capture_output=True, text=True)
+    if compiled.returncode != 0:
+        raise LookupError("it does not compile: " + compiled.stderr.splitlines()[0].split("/")[-1])
 
 
-def catch(scratch, classpath, seeds, threads):
-    """Returns how many seeds fail, and the first failure."""
-    command = ["java", "-XX:+UseParallelGC", "-XX:TieredStopAtLevel=1", "-Xmx2g", "-cp", f"{scratch}:{classpath}"]
-    command += ["dev.switchyard.simulator.Simulator", "1", str(seeds), str(threads)]
-    lines = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines()
-    return int(lines[-1].split()[0]), re.sub(r"(dev|java)\.[a-z.]+", "", lines[0])[:90]
+def first_failure(classpath, last, first):
+    """Tries the seeds in `first`, and then 1 to `last`. Returns a seed and its failure, or None."""
+    command = ["java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmx1g", "-cp", classpath]
+    command += ["dev.switchyard.simulator.FirstFailure", str(last), *map(str, first)]
+    found = re.match(r"seed (\d+): (.*)", subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout)
+    return found and (int(found[1]), re.sub(r"(dev|java)\.[a-z.]+", "", found[2])[:90])
+
+
+def try_out(name, classpath, last, hint):
+    """Returns the seed that catches the mistake, or None, and a line about it."""
+    with tempfile.TemporaryDirectory() as scratch:
+        try:
+            make(MISTAKES[name], Path(scratch), classpath)
+        except LookupError as stale:
+            return None, f"STALE: {stale}"
+        return first_failure(f"{scratch}:{classpath}", last, [hint] if hint else []) or (None, f"SURVIVES {last} seeds")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("word", nargs="?", default="")
-    parser.add_argument("--seeds", type=int, default=200)
-    parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("pattern", nargs="?", default="")
+    parser.add_argument("--seeds", type=int, default=3000)
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--save", action="store_true")
     options = parser.parse_args()
-    # This builds, and shows that these seeds pass without a mistake.
-    subprocess.run([ROOT / "simulator/simulate", "1", str(options.seeds), str(options.threads)], check=True)
+    subprocess.run([ROOT / "simulator/simulate", "1", "0"], check=True, stdout=subprocess.DEVNULL)  # It builds.
     classpath = f"{ROOT}/simulator/target/classes:" + (ROOT / "simulator/target/classpath").read_text()
-    print("| mistake | seeds that fail | first failure |\n| --- | --- | --- |")
-    all_caught = True
-    for name, edits in MISTAKES.items():
-        if options.word in name:
-            with tempfile.TemporaryDirectory() as scratch:
-                try:
-                    make(edits, Path(scratch), classpath)
-                    failed, first = catch(scratch, classpath, options.seeds, options.threads)
-                except LookupError as stale:
-                    failed, first = 0, stale
-            all_caught &= failed > 0
-            print(f"| {name} | {failed} of {options.seeds} | {first} |", flush=True)
-    sys.exit(0 if all_caught else 1)
+    seeds = json.loads(SEEDS.read_text())
+    names = [name for name in MISTAKES if re.search(options.pattern, name)]
+    print("| mistake | seed | failure |\n| --- | --- | --- |")
+    with ThreadPoolExecutor(options.jobs) as pool:
+        tries = {pool.submit(try_out, name, classpath, options.seeds, seeds.get(name)): name for name in names}
+        for done in as_completed(tries):
+            name = tries[done]
+            seeds[name], what = done.result()
+            print(f"| {name} | {seeds[name] or '-'} | {what} |", flush=True)
+    # A seed that fails anyway proves nothing.
+    unsound = first_failure(classpath, 0, sorted({seeds[name] for name in names if seeds[name]}))
+    if unsound:
+        print(f"Seed {unsound[0]} also fails without a mistake: {unsound[1]}")
+    if options.save:
+        SEEDS.write_text(json.dumps({name: seeds[name] for name in MISTAKES if seeds.get(name)}, indent=2) + "\n")
+    sys.exit(0 if all(seeds[name] for name in names) and not unsound else 1)
 
 
 if __name__ == "__main__":

@@ -47,9 +47,10 @@ final class Faults {
     }
 
     void start(Machine timer, BooleanSupplier wanted) {
-        world.weather = Weather.random(world);
+        world.weather = world.dwellsOnCorrections && world.chance(0.5) ? Weather.CALM : Weather.random(world);
         world.note(world.weather.toString());
-        int gapMs = world.oneOf(List.of(900, 2300, 6100)) / (1 + cluster.nodes.size() / 50);
+        int gapMs = world.oneOf(world.dwellsOnCorrections ? List.of(3100, 9000) : List.of(900, 2300, 6100))
+                / (1 + cluster.nodes.size() / 50);
         timer.every(
                 gapMs,
                 () -> !healed && wanted.getAsBoolean(),

@@ -36,7 +36,7 @@ final class Mover {
         world.scripts.start(simulation.client.machine, () -> {
             while (!file.isDone()) {
                 long beganMs = world.nowMs();
-                int silences = simulation.cluster.silencesToBackups;
+
                 ApiCall.Reply reply = simulation.client.await(ApiCall.to("/v1/backup"));
                 BackupRecord.Start start = reply.isOk() ? Json.decode(reply.body(), BackupRecord.Start.class) : null;
                 if (start != null && wanted.test(start)) {
@@ -48,8 +48,7 @@ final class Mover {
                             new Books.Backup(
                                     simulation.referee.books,
                                     taken,
-                                    start.history().eras(),
-                                    silences == simulation.cluster.silencesToBackups)));
+                                    start.history().eras())));
                 }
                 world.scripts.sleep(RETRY_MS);
             }

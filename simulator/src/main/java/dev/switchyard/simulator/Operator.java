@@ -10,6 +10,7 @@ import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.check.Decisions;
+import dev.switchyard.simulator.node.Node;
 import dev.switchyard.simulator.world.World;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,10 @@ final class Operator {
     private final long smallestS;
     private final boolean likesPlans;
     private final boolean likesGuards;
+
+    /** Its guards then have a tolerance, and its candidates may spell users otherwise. */
+    private final boolean countsUsers;
+
     private int deployed = 1;
 
     Operator(World world, Settings settings, Client client, Decisions decisions) {
@@ -50,7 +55,10 @@ final class Operator {
         this.decisions = decisions;
         smallestS = settings.smallestS();
         likesPlans = world.chance(0.5);
-        likesGuards = world.chance(0.35);
+        countsUsers = Objects.requireNonNull(decisions.state().config().builds().get("v1"))
+                .settings()
+                .containsKey("users");
+        likesGuards = countsUsers || world.chance(0.35);
     }
 
     void start(BooleanSupplier wanted) {
@@ -131,6 +139,12 @@ final class Operator {
     }
 
     private Command deploy() {
+        if (countsUsers) {
+            return new Command.Deploy(
+                    "v" + ++deployed,
+                    null,
+                    Map.of("users", world.oneOf(List.of("name ", "email ")), "surcharge_on", Traffic.RARE_ID));
+        }
         return new Command.Deploy("v" + ++deployed, null, world.oneOf(likesGuards ? SUBTLE_JOBS : JOBS));
     }
 
@@ -146,7 +160,7 @@ final class Operator {
                 smallestS * world.between(1, 6),
                 Command.By.BUCKETS,
                 false,
-                0,
+                countsUsers ? 1 : 0,
                 ADDED_METERS,
                 List.of(),
                 List.of());
@@ -158,7 +172,10 @@ final class Operator {
             case 0 -> new Command.Waive(ramp == null ? version : ramp.candidate());
             case 1, 2 -> new Command.Rollback(true);
             case 3 -> new Command.Patch(version, null, Map.of(), config.base(), true);
-            case 4 -> new Command.Patch(version, null, Map.of("fails_on", ""), null, true);
+            case 4 ->
+                world.chance(0.7)
+                        ? new Command.Patch(version, null, Map.of("fails_on", ""), null, true)
+                        : patchThatCannotLoad(version);
             default -> rescale(version);
         };
     }
@@ -171,13 +188,19 @@ final class Operator {
         }
         client.command(new Command.Rollback(), rolledBack -> {
             give(
-                    world.chance(0.6)
-                            ? Command.RampSet.of(ramp.candidate(), 60, Command.By.BUCKETS)
-                            : rescale(ramp.candidate()));
+                    switch (world.between(0, 4)) {
+                        case 0, 1 -> Command.RampSet.of(ramp.candidate(), 60, Command.By.BUCKETS);
+                        case 2, 3 -> rescale(ramp.candidate());
+                        default -> patchThatCannotLoad(ramp.candidate());
+                    });
             if (world.chance(0.5)) {
                 give(rescale(ramp.from()));
             }
         });
+    }
+
+    private Command patchThatCannotLoad(String version) {
+        return new Command.Patch(version, null, Map.of(Node.BROKEN, "yes"), null, world.chance(0.3));
     }
 
     private Command rescale(String version) {

@@ -1,5 +1,6 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.core.control.Command;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Restatements;
@@ -9,6 +10,7 @@ import dev.switchyard.simulator.world.World;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -26,7 +28,8 @@ final class Restater {
     }
 
     void start(BooleanSupplier wanted) {
-        simulation.client.machine.every(world.between(1500, 7000), wanted, this::act);
+        simulation.client.machine.every(
+                world.between(1500, world.dwellsOnCorrections ? 3500 : 7000), wanted, this::act);
     }
 
     private void act() {
@@ -43,8 +46,10 @@ final class Restater {
     private Window someSpan() {
         long sizeS = world.chance(0.6) ? simulation.settings.largestS() : world.oneOf(simulation.settings.windowsS());
         long sealedS = simulation.referee.ledger().reads().sealedThroughS() - simulation.settings.latenessS();
-        long lastS = world.chance(0.5) ? simulation.someEvent().timeS() : sealedS - sizeS;
-        long untilS = Window.containing(sizeS, Math.max(lastS, Simulation.START_MS / 1000))
+        long lastS = Math.min(
+                world.chance(0.5) ? simulation.someEvent().timeS() : Long.MAX_VALUE,
+                world.chance(0.1) ? sealedS + sizeS : sealedS - sizeS);
+        long untilS = Window.containing(sizeS, Math.max(lastS, Simulation.START_MS / 1000 - 60))
                 .endS();
         long lengthS = sizeS * world.between(1, 3);
         return new Window(lengthS, untilS - lengthS);
@@ -97,20 +102,30 @@ final class Restater {
             }
             Restatements.Attempt attempt = simulation.referee.books.restatements.began(span, version, build.settings());
             world.note(node.machine.name + " restates " + span + " with " + build);
+            simulation.restated.add(span);
             node.machine.onStart(emptyDisk -> attempt.inDoubt());
-            node.handle(call, reply -> ended(attempt, span, reply));
+            node.handle(call, reply -> ended(attempt, span, version, reply));
         });
     }
 
-    private void ended(Restatements.Attempt attempt, Window span, ApiCall.Reply reply) {
+    private void ended(Restatements.Attempt attempt, Window span, String version, ApiCall.Reply reply) {
         world.note("restating " + span + ": "
                 + (reply.isOk() ? reply.json().required("adjustments") + " adjustments" : reply));
         if (reply.isOk()) {
             List<String> leftOut = new ArrayList<>();
             reply.json().required("left_out").forEach(window -> leftOut.add(window.asText()));
             attempt.done(leftOut);
+            // Its later backfills must not follow what becomes of the version.
+            if (world.chance(0.4)) {
+                simulation.client.command(
+                        world.chance(0.5)
+                                ? new Command.Retire(version)
+                                : new Command.Patch(version, null, Map.of("scale", "11"), null),
+                        outcome -> {});
+            }
         } else if (reply.status() == REFUSED) {
             attempt.refused();
+            simulation.restated.remove(span);
         } else {
             attempt.inDoubt();
             failed.add(span);

@@ -7,6 +7,7 @@ import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Books;
 import dev.switchyard.simulator.check.Referee;
 import dev.switchyard.simulator.check.Usage;
@@ -16,6 +17,7 @@ import dev.switchyard.simulator.world.RealFiles;
 import dev.switchyard.simulator.world.Scripts;
 import dev.switchyard.simulator.world.World;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -32,10 +34,28 @@ final class Simulation {
     static final long START_MS = Instant.parse("2027-01-04T10:00:00Z").toEpochMilli();
 
     /** Workers run the same job whatever their jar. */
-    static final FirstJob FIRST_JOB = FirstJob.of(new byte[] {'P', 'K'}, Map.of());
+    private static final byte[] FIRST_JAR = {'P', 'K'};
+
+    static final FirstJob FIRST_JOB = FirstJob.of(FIRST_JAR, Map.of());
+
+    private static final List<Map<String, String>> FIRST_SETTINGS = List.of(
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of("gauges", "on"),
+            Map.of("gauges", "on"),
+            Map.of("users", "name "));
 
     private static final List<List<Long>> WINDOW_SIZES = List.of(
-            List.of(2L), List.of(2L, 6L), List.of(2L, 4L, 12L), List.of(3L, 9L), List.of(5L, 10L), List.of(2L, 20L));
+            List.of(2L),
+            List.of(2L, 6L),
+            List.of(2L, 4L, 12L),
+            List.of(3L, 9L),
+            List.of(5L, 10L),
+            List.of(2L, 20L),
+            List.of(3L, 60L));
 
     /** One seed in so many keeps identities in the production store, on real files. */
     static final int REAL_FILES_EVERY = 25;
@@ -48,6 +68,9 @@ final class Simulation {
     final Cluster cluster;
     final Client client;
 
+    /** The spans that an operator has lately begun to restate. */
+    final List<Window> restated = new ArrayList<>();
+
     /** Null unless it was restored. */
     private final @Nullable Simulation earlier;
 
@@ -55,7 +78,7 @@ final class Simulation {
     private boolean troubled;
 
     Simulation(World world, Settings settings, Retention retention, int nodes) {
-        this(world, settings, retention, nodes, null, null);
+        this(world, settings, retention, nodes, Map.of(), null, null);
     }
 
     private Simulation(
@@ -63,6 +86,7 @@ final class Simulation {
             Settings settings,
             Retention retention,
             int nodes,
+            Map<String, String> firstJob,
             @Nullable Simulation earlier,
             Books.@Nullable Backup backup) {
         this.earlier = earlier;
@@ -85,7 +109,7 @@ final class Simulation {
                 false,
                 members,
                 earlier != null,
-                FIRST_JOB);
+                FirstJob.of(FIRST_JAR, firstJob));
         referee = new Referee(world, charter, backup);
         cluster = new Cluster(world, charter, referee::committed);
         client = new Client(cluster, referee);
@@ -97,6 +121,7 @@ final class Simulation {
         SplittableRandom random = new SplittableRandom(seed);
         World world = new World(random, START_MS + random.nextInt(60_000), trace);
         world.files = seed % REAL_FILES_EVERY == 0 ? new RealFiles() : null;
+        world.dwellsOnCorrections = world.chance(0.4);
         int shards = world.oneOf(List.of(1, 1, 2, 3));
         int perShard = world.between(1, shards == 1 ? 4 : 2);
         Settings settings = new Settings(
@@ -111,8 +136,9 @@ final class Simulation {
                 shards * perShard);
         settings = world.chance(0.4) ? withRoomToSplit(settings) : settings;
         Map<Long, Long> windowsKeptS = world.chance(0.2) ? Map.of(settings.smallestS(), 10L) : Map.of();
-        Retention retention = new Retention(world.oneOf(List.of(0, 10, 600, 600)), windowsKeptS);
-        return new Simulation(world, settings, retention, world.between(3, 5));
+        Retention retention =
+                new Retention(world.dwellsOnCorrections ? 600 : world.oneOf(List.of(0, 0, 10, 600)), windowsKeptS);
+        return new Simulation(world, settings, retention, world.between(3, 5), world.oneOf(FIRST_SETTINGS), null, null);
     }
 
     private static Settings withRoomToSplit(Settings settings) {
@@ -157,11 +183,11 @@ final class Simulation {
         troubled = true;
         Faults faults = new Faults(this);
         faults.start(client.machine, () -> troubled);
-        traffic = new Traffic(world, settings, client);
+        traffic = new Traffic(world, settings, client, restated);
         traffic.start(() -> troubled);
         new Operator(world, settings, client, referee.decisions).start(() -> troubled);
         new Accountant(this).start(() -> troubled);
-        if (world.chance(0.7)) {
+        if (world.dwellsOnCorrections || world.chance(0.3)) {
             new Restater(this).start(() -> troubled);
         }
         if (settings.partitions() > settings.logs()) {
@@ -188,7 +214,9 @@ final class Simulation {
 
     /** The backup is from any moment. The old cluster may go on for a while, even once the new one is founded. */
     private Simulation moveAfterLoss(Faults faults) {
-        CompletableFuture<Mover.File> taken = new Mover(this).backUp(start -> true);
+        boolean allowIncomplete = world.chance(0.4);
+        CompletableFuture<Mover.File> taken =
+                new Mover(this).backUp(start -> allowIncomplete || start.silentLogs() == 0);
         world.runUntil(taken::isDone, 100, 10_000);
         faults.heal();
         await("a backup", taken::isDone);
@@ -207,8 +235,14 @@ final class Simulation {
 
     private Simulation successor(Mover.File file) {
         world.note("founding a cluster that awaits a restore");
-        Simulation next =
-                new Simulation(world, settings, cluster.charter.retention(), world.between(3, 5), this, file.origin());
+        Simulation next = new Simulation(
+                world,
+                settings,
+                cluster.charter.retention(),
+                world.between(3, 5),
+                cluster.charter.firstJob().settings(),
+                this,
+                file.origin());
         await("the new cluster's first tick", () -> next.referee.ledger().timeS() > 0);
         return next;
     }
@@ -232,6 +266,12 @@ final class Simulation {
         List<Usage> all = traffic == null
                 ? List.of()
                 : world.chance(0.6) && !traffic.backfills.isEmpty() ? traffic.backfills : traffic.sent;
+        if (!restated.isEmpty() && world.chance(0.5)) {
+            Window span = restated.get(restated.size() - 1);
+            all = all.stream()
+                    .filter(each -> span.startS() <= each.timeS() && each.timeS() < span.endS())
+                    .toList();
+        }
         Usage event = all.isEmpty()
                 ? null
                 : all.get(world.between(world.chance(0.6) ? Math.max(0, all.size() - 12) : 0, all.size() - 1));

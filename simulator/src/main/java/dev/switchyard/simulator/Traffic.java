@@ -27,6 +27,7 @@ final class Traffic {
     private final World world;
     private final Settings settings;
     private final Client client;
+    private final List<Window> restated;
     private final int tenants;
     /** In order, without repeats. */
     final List<Usage> sent = new ArrayList<>();
@@ -36,7 +37,8 @@ final class Traffic {
 
     private boolean backfilling;
 
-    Traffic(World world, Settings settings, Client client) {
+    Traffic(World world, Settings settings, Client client, List<Window> restated) {
+        this.restated = restated;
         this.world = world;
         this.settings = settings;
         this.client = client;
@@ -87,6 +89,10 @@ final class Traffic {
 
     private long timeNanos() {
         long nowS = world.realMs() / 1000;
+        if (backfilling && !restated.isEmpty() && world.chance(0.4)) {
+            Window span = world.oneOf(restated);
+            return span.startS() * SECOND + world.random.nextLong(span.sizeS() * SECOND);
+        }
         if (backfilling && world.chance(0.5)) {
             return (nowS - settings.latenessS()) * SECOND - world.random.nextLong(world.oneOf(List.of(3, 60)) * SECOND);
         }

@@ -109,7 +109,7 @@ class LedgerHistoryTest {
         HeapFiles files = new HeapFiles();
         LedgerState tight = LedgerReplica.emptyState(settings, GroupId.LEDGER, otherSealed, files);
         int mostFiles = 0;
-        for (int i = 0; i < log.size() / 2; i++) {
+        for (int i = 0; i < log.size() / 2 || everyWindow(ledger.reads()).isEmpty(); i++) {
             if (i % 10 == 0) {
                 List<Bytes> frames = new ArrayList<>();
                 tight.write(frames::add);

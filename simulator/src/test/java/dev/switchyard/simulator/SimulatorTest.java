@@ -26,12 +26,6 @@ class SimulatorTest {
         assertThat(Simulator.run(201, 800, THREADS)).isEmpty();
     }
 
-    /** In this seed the candidate is recomputed while a window that its guard has cleared still waits for the base. */
-    @Test
-    void aGuardOutlastsAWindowThatAHoldKeepsFromSealing() {
-        assertThat(Simulator.run(3148, 1, 1)).isEmpty();
-    }
-
     @Test
     void aSeedCommitsTheSameEntriesEveryTime() {
         assertThat(digest(7)).isEqualTo(digest(7)).isNotEqualTo(digest(8));

@@ -4,8 +4,11 @@ import dev.switchyard.core.ledger.reply.Total;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** In a guarded ramp, no window seals with a candidate's row that differs from the base's, but for the meters that may. */
@@ -35,5 +38,28 @@ final class BadRowsNeverSeal {
         sealed.keySet().removeIf(series -> guard.expectDiff().contains(series.meter()));
         Violation.unless(
                 sealed.equals(right), "a guarded window sealed with %s, not the base's %s: %s", sealed, right, header);
+    }
+
+    /** A period unites its windows' members, so under a tolerance it matters which they are, and not just how many. */
+    void sealed(Window window, Map<Expected.Series, Expected.Sum> rows) {
+        Epoch epoch = decisions.epochOf(window);
+        GuardTerms guard = decisions.builds.guardOf(epoch);
+        Map<String, String> base = guard == null ? null : decisions.builds.lifelong(guard.base());
+        if (guard == null || base == null) {
+            return;
+        }
+        Set<Expected.Series> right = expected.rows(
+                        window, Long.MAX_VALUE, Map.of(guard.base(), epoch.guardedBuckets()), any -> base)
+                .keySet();
+        long strangers = rows.keySet().stream()
+                .filter(series -> series.member() != null && !guard.expectDiff().contains(series.meter()))
+                .filter(series ->
+                        epoch.guardedBuckets().contains(Partitioner.bucket(series.tenant())) && !right.contains(series))
+                .count();
+        Violation.unless(
+                strangers <= right.size() * guard.tolerancePercent() / 100,
+                "%s sealed with %d members that the base lacks",
+                window,
+                strangers);
     }
 }

@@ -38,9 +38,8 @@ public final class Books {
      * What a cluster was restored from.
      *
      * @param eras the backup's own word on which windows it holds
-     * @param logsAnswered otherwise the command warns, but the file cannot list the backfills that it lacks
      */
-    public record Backup(Books books, During taken, List<Era> eras, boolean logsAnswered) {
+    public record Backup(Books books, During taken, List<Era> eras) {
         boolean holds(Window window) {
             return Era.thatSealed(window, eras, books.settings) != null;
         }
@@ -88,7 +87,8 @@ public final class Books {
                 .forEach(each -> each.confirmedMs = Math.min(each.confirmedMs, nowMs));
     }
 
-    void sealed(WindowView view) {
+    /** Returns its stored rows, one for each member of a distinct meter. */
+    Map<Series, Sum> sealed(WindowView view) {
         Map<Series, Sum> rows = new HashMap<>();
         for (RowReader row = new RowReader(view.totals().rows().block()); row.next(); ) {
             RowKey key = row.key();
@@ -104,6 +104,7 @@ public final class Books {
                     new Sum(row.count(), row.withoutValue(), value, timeNanos));
         }
         sealedRows.put(view.window(), rows);
+        return rows;
     }
 
     Outcomes sealedRows(Window window, String tenant) {

@@ -32,17 +32,21 @@ final class Builds {
     /** By candidate, the epoch of its last waiver. */
     private final Map<String, Long> waived = new HashMap<>();
 
+    /** By version, the newest epoch when its present build took over. */
+    private final Map<String, Long> newestSince = new HashMap<>();
+
     /** With the repairs that leave a version its own code, oldest first. */
     private final List<Recompute> history = new ArrayList<>();
 
     /** By version, the last. */
     private final Map<String, LedgerOrder> fences = new HashMap<>();
 
-    void saw(List<JobVersion> versions) {
+    void saw(List<JobVersion> versions, long epoch) {
         for (JobVersion version : versions) {
             List<Build> builds = ran.computeIfAbsent(version.name(), name -> new ArrayList<>());
             if (!builds.contains(version.build())) {
                 builds.add(version.build());
+                newestSince.put(version.name(), epoch);
             }
         }
     }
@@ -86,6 +90,10 @@ final class Builds {
         history.stream()
                 .filter(each -> each.missed == null && each.holdEpoch <= epoch)
                 .forEach(each -> each.missed = sealed.get());
+    }
+
+    long newestSince(String version) {
+        return newestSince.getOrDefault(version, 0L);
     }
 
     List<Recompute> history() {

@@ -27,7 +27,7 @@ public final class Decisions {
     Decisions(Charter charter) {
         state = ControlState.founding(charter);
         epochs.add(new Decided(state.timeline().routing().newest(), Long.MIN_VALUE));
-        builds.saw(state.config().versions());
+        builds.saw(state.config().versions(), state.timeline().routing().newestNumber());
     }
 
     void read(ControlEntry entry, Predicate<String> isHeld) {
@@ -36,7 +36,7 @@ public final class Decisions {
             timeS = Math.max(timeS, tick.timeS());
         }
         List<Epoch> all = state.timeline().routing().epochs();
-        builds.saw(state.config().versions());
+        builds.saw(state.config().versions(), state.timeline().routing().newestNumber());
         for (Epoch epoch : all.subList(epochs.size(), all.size())) {
             epochs.add(new Decided(epoch, timeS));
             if (epoch.order() != null) {

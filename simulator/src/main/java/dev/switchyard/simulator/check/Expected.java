@@ -189,20 +189,26 @@ final class Expected {
         if (fee != null) {
             added.put(new Series(name.tenant(), "fees"), Sum.one(new BigDecimal(fee), 0));
         }
+        String spelling = settings.get("users");
+        if (spelling != null) {
+            added.put(
+                    new Series(name.tenant(), "users", Aggregate.DISTINCT, Map.of(), spelling + name.source()),
+                    Sum.one(BigDecimal.ONE, 0));
+        }
         if (settings.containsKey("gauges")) {
-            addGauges(event, added);
+            addGauges(event, event.value() == null ? null : scaled, added);
         }
         return added;
     }
 
-    private static void addGauges(Usage event, Map<Series, Sum> added) {
+    private static void addGauges(Usage event, @Nullable BigDecimal value, Map<Series, Sum> added) {
         Usage.Identity name = event.identity();
         Map<String, String> bySource = Map.of("source", name.source());
-        added.put(new Series(name.tenant(), "gauge", Aggregate.MAX, bySource, null), Sum.one(event.value(), 0));
-        added.put(new Series(name.tenant(), "gauge", Aggregate.MIN, Map.of(), null), Sum.one(event.value(), 0));
+        added.put(new Series(name.tenant(), "gauge", Aggregate.MAX, bySource, null), Sum.one(value, 0));
+        added.put(new Series(name.tenant(), "gauge", Aggregate.MIN, Map.of(), null), Sum.one(value, 0));
         added.put(
                 new Series(name.tenant(), "gauge", Aggregate.LATEST, Map.of(), null),
-                Sum.one(event.value(), event.timeNanos()));
+                Sum.one(value, event.timeNanos()));
         added.put(
                 new Series(name.tenant(), "gauge", Aggregate.DISTINCT, bySource, name.meter()),
                 Sum.one(BigDecimal.ONE, 0));

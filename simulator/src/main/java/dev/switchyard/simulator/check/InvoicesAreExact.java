@@ -3,7 +3,6 @@ package dev.switchyard.simulator.check;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,7 +35,6 @@ public final class InvoicesAreExact {
     }
 
     public void read(Invoice invoice, During read) {
-        checked++;
         List<Window> windows = windowsOf(invoice);
         for (Window window : windows) {
             Violation.unless(
@@ -48,10 +46,12 @@ public final class InvoicesAreExact {
         Map<Expected.Series, Expected.Sum> rows =
                 invoice.rows.stream().collect(Collectors.toMap(Expected.Series::of, Expected.Sum::of));
         List<String> objections = new ArrayList<>();
-        Iterator<RightTotals> cases =
-                RightTotals.all(books, invoice.tenant, invoice.span, read).iterator();
-        while (cases.hasNext()) {
-            RightTotals right = cases.next();
+        List<RightTotals> cases = RightTotals.all(books, invoice.tenant, invoice.span, read, read.endedMs());
+        if (cases.isEmpty()) {
+            return;
+        }
+        checked++;
+        for (RightTotals right : cases) {
             Optional<String> objection = windows.stream()
                     .map(window -> invoice.sizeS == null ? right.inPeriod(window) : right.byItself(window))
                     .reduce(Outcomes.EMPTY, Outcomes::plus)

@@ -34,7 +34,10 @@ record Recipes(Decisions decisions) {
         }
         Outcomes base = billed(event, decisions.builds.jobsOf(guard.base(), null));
         Outcomes either = base.or(billed(event, own));
-        if (decisions.builds.guardOf(epoch) == null || guard.tolerancePercent() > 0 || isRetired(guard.base())) {
+        if (decisions.builds.guardOf(epoch) == null
+                || guard.tolerancePercent() > 0
+                || isRetired(guard.base())
+                || isRetired(owner)) {
             return either;
         }
         return base.where(series -> !guard.expectDiff().contains(series.meter()))

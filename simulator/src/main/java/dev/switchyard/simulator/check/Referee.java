@@ -68,6 +68,7 @@ public final class Referee {
     private final CommandsHold commands;
     private final ShadowsAreFair shadows;
     private final BadRowsNeverSeal guarded;
+    private final BadBuildsGo badBuilds;
     private final OneVersionOneAnswer answers = new OneVersionOneAnswer();
     private final Set<Window> unsealed = new TreeSet<>();
     private long position;
@@ -95,6 +96,7 @@ public final class Referee {
         exact = new FinalIsExact(settings, events, decisions);
         versions = new VersionsOnlyRise(settings, decisions, expected, new Repairs(settings, events, decisions));
         guarded = new BadRowsNeverSeal(decisions, expected);
+        badBuilds = new BadBuildsGo(decisions);
         owners = new OwnersAreFixed(decisions);
         commands = new CommandsHold(decisions, events, ledger);
         shadows = new ShadowsAreFair(decisions, expected);
@@ -202,7 +204,10 @@ public final class Referee {
         decisions.state().timeline().routing().epochs().stream()
                 .filter(epoch -> epoch.number() > epochBefore)
                 .flatMap(epoch -> Stream.ofNullable(epoch.order()))
-                .forEach(order -> world.note(order.toString()));
+                .forEach(order -> {
+                    world.note(order.toString());
+                    badBuilds.ordered(order);
+                });
         Births births = decisions.state().roster().births();
         if (births != null) {
             events.split(births.count());
@@ -229,7 +234,7 @@ public final class Referee {
             if (view.origin() != Origin.OWN) {
                 check(null, view, null);
             }
-            books.sealed(view);
+            guarded.sealed(window, books.sealed(view));
             unsealed.remove(window);
         }
         if (reads.position() > position) {

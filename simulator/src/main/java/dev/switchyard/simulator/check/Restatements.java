@@ -5,8 +5,11 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The restatements that operators have asked for, and what they were told. It knows nothing of how the ledger keeps them. */
@@ -92,34 +95,42 @@ public final class Restatements {
                 .toList();
     }
 
-    /** Each order in which restatements of the span can have taken effect for a read. One that is in doubt counts wholly or not at all. */
-    Stream<List<Applied>> orders(Window span, During read) {
-        return orders(
-                        touching(span, read.endedMs()).stream()
-                                .filter(each -> !each.onlyBackfills)
-                                .toList(),
-                        read)
-                .distinct();
+    /** Each order in which restatements of the span can have taken effect for a read; none if there are too many. One that is in doubt counts wholly or not at all. */
+    Collection<List<Applied>> orders(Window span, During read, int most) {
+        List<Attempt> all = touching(span, read.endedMs()).stream()
+                .filter(each -> !each.onlyBackfills)
+                .toList();
+        Set<Step> steps = Set.of(new Step(List.of(), all));
+        for (int taken = 0; taken < all.size() && steps.size() <= most; taken++) {
+            steps = steps.stream()
+                    .flatMap(step -> step.next(read))
+                    .collect(Collectors.toCollection(LinkedHashSet::new));
+        }
+        return steps.size() > most
+                ? List.of()
+                : steps.stream().map(Step::applied).toList();
     }
 
-    private static Stream<List<Applied>> orders(List<Attempt> left, During read) {
-        if (left.isEmpty()) {
-            return Stream.of(List.of());
+    private record Step(List<Applied> applied, List<Attempt> left) {
+        Stream<Step> next(During read) {
+            return left.stream()
+                    .filter(first -> left.stream().noneMatch(other -> other.endedMs < first.beganMs))
+                    .flatMap(first -> {
+                        List<Attempt> rest = left.stream()
+                                .filter(other -> !other.equals(first))
+                                .toList();
+                        Stream<Step> taken =
+                                first.spans.stream().map(span -> new Step(with(new Applied(span, first.job)), rest));
+                        return first.isCertainFor(read)
+                                ? taken
+                                : Stream.concat(Stream.of(new Step(applied, rest)), taken);
+                    });
         }
-        return left.stream()
-                .filter(first -> left.stream().noneMatch(other -> other.endedMs < first.beganMs))
-                .flatMap(first -> orders(
-                                left.stream()
-                                        .filter(other -> !other.equals(first))
-                                        .toList(),
-                                read)
-                        .distinct()
-                        .flatMap(later -> Stream.concat(
-                                first.isCertainFor(read) ? Stream.empty() : Stream.of(later),
-                                first.spans.stream()
-                                        .map(span -> Stream.concat(
-                                                        Stream.of(new Applied(span, first.job)), later.stream())
-                                                .toList()))));
+
+        private List<Applied> with(Applied last) {
+            return Stream.concat(applied.stream().filter(each -> !holds(last.span, each.span)), Stream.of(last))
+                    .toList();
+        }
     }
 
     private List<Window> widenings(Window asked) {

@@ -2,9 +2,9 @@ package dev.switchyard.simulator.check;
 
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * its events, plus its base.
  *
  * @param recomputedByMs the recomputes that the ledger had reached by then count
- * @param hasAllConfirmed whether each backfill counts that was confirmed before the read
  * @param base the same for the backup that the cluster was restored from
  */
 record RightTotals(
@@ -20,31 +19,28 @@ record RightTotals(
         String tenant,
         During read,
         long recomputedByMs,
-        boolean hasAllConfirmed,
         List<Restatements.Applied> restated,
         @Nullable RightTotals base) {
 
-    /** One for each order that is possible, in this cluster and those before it. */
-    static Stream<RightTotals> all(Books books, String tenant, Window span, During read) {
-        return all(books, tenant, span, read, read.endedMs(), true);
-    }
+    private static final int MOST_CASES = 300;
 
-    private static Stream<RightTotals> all(
-            Books books, String tenant, Window span, During read, long recomputedByMs, boolean hasAllConfirmed) {
+    /** One for each order that is possible, in this cluster and those before it. None if there are too many. */
+    static List<RightTotals> all(Books books, String tenant, Window span, During read, long recomputedByMs) {
         Books.Backup backup = books.restoredFrom;
-        return books.restatements
-                .orders(span, read)
-                .flatMap(order -> (backup == null
-                                ? Stream.of((RightTotals) null)
-                                : all(
-                                        backup.books(),
-                                        tenant,
-                                        span,
-                                        backup.taken(),
-                                        backup.taken().beganMs(),
-                                        backup.logsAnswered()))
-                        .map(base ->
-                                new RightTotals(books, tenant, read, recomputedByMs, hasAllConfirmed, order, base)));
+        Collection<List<Restatements.Applied>> orders = books.restatements.orders(span, read, MOST_CASES);
+        if (backup == null) {
+            return orders.stream()
+                    .map(order -> new RightTotals(books, tenant, read, recomputedByMs, order, null))
+                    .toList();
+        }
+        List<RightTotals> bases =
+                all(backup.books(), tenant, span, backup.taken(), backup.taken().beganMs());
+        return orders.size() * bases.size() > MOST_CASES
+                ? List.of()
+                : orders.stream()
+                        .flatMap(order -> bases.stream()
+                                .map(base -> new RightTotals(books, tenant, read, recomputedByMs, order, base)))
+                        .toList();
     }
 
     /** As a part of a period, which takes an incomplete window from the smaller ones in it unless a recompute would be lost. */
@@ -106,8 +102,7 @@ record RightTotals(
         for (Books.Backfill backfill : books.backfillsOf(window, tenant)) {
             if (backfill.loggedMs <= read.endedMs()) {
                 Outcomes billed = billed(backfill.event, window, restatedWith);
-                all = all.plus(
-                        hasAllConfirmed && backfill.confirmedMs < read.beganMs() ? billed : billed.or(Outcomes.EMPTY));
+                all = all.plus(backfill.confirmedMs < read.beganMs() ? billed : billed.or(Outcomes.EMPTY));
             }
         }
         return all;

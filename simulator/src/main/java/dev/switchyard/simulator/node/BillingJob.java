@@ -9,7 +9,7 @@ import java.math.BigDecimal;
 import java.util.Map;
 
 /**
- * The stock job, with five more settings: {@code surcharge_on} bills 10 more for each event whose id starts so,
+ * The stock job, with more settings: {@code users} counts sources as distinct users under that spelling, {@code surcharge_on} bills 10 more for each event whose id starts so,
  * {@code free} names a meter to filter out, {@code fee} is added to the meter
  * "fees" for each event, {@code gauges} adds a row of every other aggregate, and {@code fails_on}
  * names a meter on which it throws.
@@ -48,14 +48,19 @@ public final class BillingJob implements Job {
             if (fee != null) {
                 meters.add("fees", new BigDecimal(fee));
             }
+            String spelling = settings.get("users");
+            if (spelling != null) {
+                meters.addDistinct(Meter.distinct("users"), spelling + event.source());
+            }
             if (settings.containsKey("gauges")) {
                 addGauges(event, meters);
             }
         }
     }
 
-    private static void addGauges(Event event, Meters meters) {
-        BigDecimal value = event.hasValue() ? event.value() : null;
+    private void addGauges(Event event, Meters meters) {
+        BigDecimal value =
+                event.hasValue() ? event.value().multiply(new BigDecimal(settings.getOrDefault("scale", "1"))) : null;
         meters.add(Meter.max("gauge").by("source", event.source()), value);
         meters.add(Meter.min("gauge"), value);
         meters.add(Meter.latest("gauge"), value);

@@ -3,7 +3,6 @@ package dev.switchyard.simulator.node;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
-import dev.switchyard.server.ledger.LogDues;
 import dev.switchyard.simulator.world.Machine;
 import dev.switchyard.simulator.world.Replica;
 import dev.switchyard.transport.Futures;
@@ -39,10 +38,6 @@ record Calls(Cluster cluster, Machine from) implements GroupCaller {
 
     private void attempt(Call call, CompletableFuture<Bytes> result) {
         if (nowMs() >= call.untilMs) {
-            if (call.method == LogDues.METHOD) {
-                from.world.note(call.group + " has not answered a backup");
-                cluster.silencesToBackups++;
-            }
             result.completeExceptionally(
                     new RpcException(RpcException.Kind.NO_REPLY, call.group + " did not answer in time"));
             return;

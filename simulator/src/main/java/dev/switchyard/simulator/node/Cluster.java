@@ -41,9 +41,6 @@ public final class Cluster {
     public final List<List<PartitionReplica>> partitions = new ArrayList<>();
     public final List<ModelLog<?>> logs = new ArrayList<>();
 
-    /** How often a log has failed to tell a backup which backfills it lacks. */
-    public int silencesToBackups;
-
     private final BiConsumer<GroupId, Bytes> observer;
     private final ControlState decided;
     private final Map<GroupId, List<? extends Replica<?>>> groups = new HashMap<>();

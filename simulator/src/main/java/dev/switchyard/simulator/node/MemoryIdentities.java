@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * a search, as if on disk. It is forgotten at once or a little later, so replicas differ.
  */
 final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
-    static final List<Integer> LONGER_S = List.of(0, 0, 3, 10, 1000);
+    private static final List<Integer> LONGER_S = List.of(0, 0, 3, 10, 1000);
 
     private record Print(long high, long low) {}
 
@@ -58,7 +58,12 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     private MemoryIdentities(World world, LongSupplier inheritedThroughS) {
         this.inheritedThroughS = inheritedThroughS;
         this.world = world;
-        longerS = world.oneOf(LONGER_S);
+        longerS = longerS(world);
+    }
+
+    /** How much longer than it must a replica remembers. Only such a time can be backfilled. */
+    static int longerS(World world) {
+        return world.dwellsOnCorrections ? 1000 : world.oneOf(LONGER_S);
     }
 
     /** What a snapshot at that index holds; or, for a later index, what a restart finds on disk. */

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the replicas on one machine share: its copy of control's output, its workers and its line to the ledger. */
 public final class Node {
+    /** No build with this setting loads. */
+    public static final String BROKEN = "broken";
+
     private static final long HEARTBEAT_MS = 1000;
     private static final long MEND_EVERY_MS = 500;
 
@@ -191,7 +194,15 @@ public final class Node {
             for (Lane lane : lanes) {
                 WorkerReport.Stuck event = stuck.get(lane);
                 List<WorkerReport.Stuck> events = event == null ? List.of() : List.of(event);
-                workers.add(new WorkerReport(lane, build.id(), !deadWorkers.contains(version), null, 0, events, 0));
+                boolean loads = !build.settings().containsKey(BROKEN);
+                workers.add(new WorkerReport(
+                        lane,
+                        build.id(),
+                        loads && !deadWorkers.contains(version),
+                        loads ? null : "it does not load",
+                        0,
+                        events,
+                        0));
             }
         });
         List<ReplicaStatus> statuses = replicas.stream()

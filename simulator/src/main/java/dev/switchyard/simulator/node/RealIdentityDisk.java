@@ -36,7 +36,7 @@ final class RealIdentityDisk implements IdentityDisk {
         folder = files.newFolder();
         // Replicas differ in their room, so they forget and leave memory at different times.
         Allowance allowance = new Allowance(
-                settings.latenessS() + machine.world.oneOf(MemoryIdentities.LONGER_S),
+                settings.latenessS() + MemoryIdentities.longerS(machine.world),
                 Allowance.FOR_EVER_S,
                 machine.world.oneOf(List.of(0, 3)));
         host = new DiskIdentityStore.Host(

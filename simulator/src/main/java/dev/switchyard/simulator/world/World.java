@@ -20,6 +20,9 @@ public final class World {
     public final SplittableRandom random;
     public final Scripts scripts = new Scripts();
     public Weather weather = Weather.CALM;
+    /** Whether logs and identities are kept, faults are few, and traffic follows the restatements, so that corrections meet often. */
+    public boolean dwellsOnCorrections;
+
     /** Null where disks are only modelled, which is quicker. */
     public @Nullable RealFiles files;
 
