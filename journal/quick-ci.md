@@ -25,3 +25,6 @@ compute run under `nice`. The README's command is now the longest part, since it
 Tests picked a random range of ports that was free at that moment. But a cluster's spare nodes, and nodes that a test has killed, do not hold theirs. With six at a time, `GrowthTest`
 failed with "waiting until the logs split", which looked like a slow machine: its sixth node had found its port taken. With 12 clusters of 18 ports among 12,768, about one start in 30 overlaps another.
 `Ports.freeRange` now also binds the UDP ports of those numbers until its process ends. That needs no lock file, and the kernel cleans up after a crash.
+
+The long tests of modules first ran under `nice` too, when they were only simulations. Once a test with real Raft replicas had joined them, a machine at a load of 300 left it so little CPU
+that its group elected no first leader in 30 s. Only lint and the like may be nice.
