@@ -3,6 +3,9 @@ package dev.switchyard.connectors.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import java.io.ByteArrayInputStream;
@@ -15,11 +18,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Three events in a layout that a seed chooses, with one character put in or taken out at each place. */
 class DamagedEventsTest {
+    private static final JsonFactory JSON = new JsonFactory();
     private static final String OTHER_CHARACTERS = "[],:\\\n x1";
 
     @Test
@@ -31,6 +36,31 @@ class DamagedEventsTest {
     @Tag("long")
     void theSameHoldsInManyMoreLayouts() {
         IntStream.range(8, 400).parallel().forEach(DamagedEventsTest::check);
+    }
+
+    /** Only a file whose start looks like an array, or like an object of many lines, is refused whole. */
+    @Test
+    void amongLinesDamageCostsNoOtherLineItsEvent() {
+        for (int seed = 0; seed < 8; seed++) {
+            Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+            List<String> events = IntStream.range(0, 3)
+                    .mapToObj(id -> event(id, random).replaceAll("[\r\n]", ""))
+                    .toList();
+            String input = String.join("\n", events) + "\n";
+            for (Damage damage : damagesOf(input, random)) {
+                String damaged = damage.applyTo(input, 0);
+                if (damaged.startsWith("[") || (damage.added.equals("\n") && lineAt(input, damage.at) == 1)) {
+                    continue;
+                }
+                List<String> lines = damaged.lines().toList();
+
+                assertThat(split(damaged, random).stream()
+                                .filter(DamagedEventsTest::isSent)
+                                .map(DamagedEventsTest::text))
+                        .as(damaged)
+                        .containsAll(events.stream().filter(lines::contains).toList());
+            }
+        }
     }
 
     @Test
@@ -64,13 +94,19 @@ class DamagedEventsTest {
         List<Piece> whole = split(input, random);
         assertThat(whole).as(input).allMatch(DamagedEventsTest::isSent);
         assertThat(whole).map(DamagedEventsTest::text).isEqualTo(events);
+        damagesOf(input, random).forEach(damage -> damage.check(input, events, random));
+    }
+
+    private static List<Damage> damagesOf(String input, Random random) {
+        List<Damage> damages = new ArrayList<>();
         for (int at = 0; at < input.length(); at++) {
-            new Damage(at, 1, "").check(input, events, random);
+            damages.add(new Damage(at, 1, ""));
             for (char added :
                     ("{}\"" + OTHER_CHARACTERS.charAt(random.nextInt(OTHER_CHARACTERS.length()))).toCharArray()) {
-                new Damage(at, 0, "" + added).check(input, events, random);
+                damages.add(new Damage(at, 0, "" + added));
             }
         }
+        return damages;
     }
 
     private record Damage(int at, int removed, String added) {
@@ -78,12 +114,22 @@ class DamagedEventsTest {
             String damaged = applyTo(input, 0);
             List<String> sent = new ArrayList<>();
             List<Piece> refused = new ArrayList<>();
+            long nextLine = 1;
             for (Piece piece : split(damaged, random)) {
                 if (isSent(piece)) {
                     sent.add(withoutBlanks(text(piece)));
-                } else {
+                } else if (piece.text().length() > 0) {
                     refused.add(piece);
+                } else {
+                    // The rest is refused at once. Only a text that is no JSON may be, and its first flaw must be
+                    // named.
+                    assertThat(piece.problem()).as(damaged).contains("none is sent");
+                    assertThat(Stream.concat(refused.stream(), Stream.of(piece)).map(Piece::line))
+                            .as(damaged)
+                            .anyMatch(line -> line >= lineAt(damaged, at) && line <= lineOfFirstFlaw(damaged));
+                    refused.add(new Piece(nextLine, Bytes.utf8(damaged), piece.problem()));
                 }
+                nextLine = lastLine(piece) + 1;
             }
             for (String event : events) {
                 int start = input.indexOf(event);
@@ -170,13 +216,27 @@ class DamagedEventsTest {
             while (file.hasMore()) {
                 pieces.addAll(file.next());
             }
-            if (!file.wasReadToEnd()) {
-                pieces.add(new Piece(1, Bytes.utf8(input), "all is refused"));
-            }
+            assertThat(file.wasReadToEnd())
+                    .as("only a refusal of the rest ends it early: %s", input)
+                    .isEqualTo(pieces.get(pieces.size() - 1).text().length() > 0);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return pieces;
+    }
+
+    /** As a plain parser sees it, to which a lone CR ends a line too; 0 if there is none. */
+    private static long lineOfFirstFlaw(String text) {
+        try (JsonParser parser = JSON.createParser(text.getBytes(UTF_8))) {
+            while (parser.nextToken() != null) {
+                parser.finishToken();
+            }
+            return 0;
+        } catch (JsonProcessingException e) {
+            return e.getLocation().getLineNr();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static boolean isSent(Piece piece) {

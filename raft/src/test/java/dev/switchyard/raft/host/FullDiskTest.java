@@ -77,7 +77,7 @@ class FullDiskTest {
     }
 
     @Test
-    void aSyncThatFailsStopsItsNodeEvenForLackOfRoom() {
+    void aSyncThatFailsStopsItsNodeEvenForLackOfRoomAndLosesNothing() throws IOException {
         String full = hosts.followers().get(0);
         hosts.disk(full).plan(Fault.FULL_AT_SYNC, 0);
         hosts.append(1, 100);
@@ -88,6 +88,11 @@ class FullDiskTest {
                 .hasCauseInstanceOf(SyncFailedException.class);
         hosts.stop(full);
         hosts.fatal.clear();
+
+        hosts.disk(full).mend();
+        hosts.append(3, 100);
+        hosts.start(full);
+        hosts.assertAllHeldBy(ABC);
     }
 
     @Test

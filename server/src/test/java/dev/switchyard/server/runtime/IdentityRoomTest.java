@@ -52,6 +52,11 @@ class IdentityRoomTest {
     @Test
     void nodesOnOneMachineShareItsRoom() {
         assertThat(3 * room(3).limit()).isLessThan(room(1).limit());
+
+        Holdings growing = store(10_000, 1440, 20_000);
+        IdentityRoom shared = room(3);
+        shared.look(new Held(List.of(growing), 0, 0), DAY_S, 3 * GIB);
+        assertThat(shared.remembered().shortage()).isNotNull().isEqualTo(shortage(growing, DAY_S, GIB));
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Partitioner;
@@ -53,6 +54,12 @@ public final class AdjustmentsAreExact {
 
     /** Call it once the ledger has applied the slice. */
     void offered(AdjustmentSlice slice, long before) {
+        Violation.unless(
+                ledger.reads().adjustments().newest() == before
+                        || !Build.isAnyOlder(
+                                slice.basis().builds(), ledger.reads().leastBuilds()),
+                "adjustments of %s were recorded, though a patch had replaced one of those builds",
+                slice.basis().builds());
         int partition = slice.basis().partition();
         if (partition < 0) {
             return;
