@@ -1,5 +1,6 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.core.adjustment.InheritedRestaters;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.control.Command;
@@ -115,6 +116,7 @@ final class Recovery {
         for (Restaters.Span span :
                 referee.ledger().reads().adjustments().standing(0).restaters()) {
             if (!isAsking
+                    && !InheritedRestaters.includes(span)
                     && Objects.requireNonNull(kept.get(span.build())).settings().containsKey("fails_on")) {
                 isAsking = true;
                 new Restater(simulation)

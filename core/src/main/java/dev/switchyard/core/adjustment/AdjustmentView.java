@@ -30,7 +30,11 @@ public record AdjustmentView(SortedStore store, long newest) {
     public BackfillStanding standing(int partition) {
         return new BackfillStanding(
                 cursor(partition),
-                Stream.concat(new OlderRestaters(store).all().stream(), new Restaters(store).all().stream())
+                Stream.of(
+                                new InheritedRestaters(store).all(),
+                                new OlderRestaters(store).all(),
+                                new Restaters(store).all())
+                        .flatMap(List::stream)
                         .toList());
     }
 

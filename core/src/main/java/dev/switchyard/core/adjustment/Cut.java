@@ -1,5 +1,7 @@
 package dev.switchyard.core.adjustment;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.worker.Build;
 import java.util.List;
@@ -25,9 +27,10 @@ public record Cut(
         Unfinished unfinished,
         List<RestateRuns.Run> runs,
         List<Restaters.Span> restaters,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Restaters.Span> olderRestaters,
         long inheritedPosition) {
     public Era.Corrections corrections() {
-        return new Era.Corrections(inheritedPosition, restaters);
+        return new Era.Corrections(inheritedPosition, restaters, olderRestaters);
     }
 
     /** Null unless a patch has replaced one of these builds, by version. A node's own copy of the builds may be old. */

@@ -17,7 +17,7 @@ import java.util.Objects;
  */
 public record OlderRestaters(SortedStore store) {
     /** Oldest first. */
-    List<Restaters.Span> all() {
+    public List<Restaters.Span> all() {
         return list().all();
     }
 

@@ -1,5 +1,6 @@
 package dev.switchyard.core.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.adjustment.Restaters;
@@ -37,10 +38,21 @@ public record Era(
      * With the routing, this decides how an invoice reads the incomplete windows that the cluster sealed.
      *
      * @param inheritedPosition the last adjustment that a restore had brought it
+     * @param olderRestaters what it restated under release 0.3. They decide only which backfills wait after a restore.
      */
-    public record Corrections(long inheritedPosition, List<Restaters.Span> restaters) {
+    public record Corrections(
+            long inheritedPosition,
+            List<Restaters.Span> restaters,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<Restaters.Span> olderRestaters) {
         public Corrections {
             restaters = List.copyOf(restaters);
+            olderRestaters = List.copyOf(olderRestaters);
+        }
+
+        public Corrections(long inheritedPosition, List<Restaters.Span> restaters) {
+            this(inheritedPosition, restaters, List.of());
         }
     }
 

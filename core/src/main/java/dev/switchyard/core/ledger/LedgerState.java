@@ -3,6 +3,7 @@ package dev.switchyard.core.ledger;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.InheritedRestaters;
 import dev.switchyard.core.adjustment.LateAdditions;
 import dev.switchyard.core.adjustment.OlderRestaters;
 import dev.switchyard.core.adjustment.RestateRuns;
@@ -142,10 +143,17 @@ public final class LedgerState {
         }
         if (entry.restore() != null) {
             restoration.take(entry.restore(), archive);
+            inheritRestaters();
         }
         space.maintain();
         if (leader != null) {
             leader.applied(entry.id());
+        }
+    }
+
+    private void inheritRestaters() {
+        if (!isShard()) {
+            new InheritedRestaters(archive.adjustments.view().store()).takeFrom(restoration.eras());
         }
     }
 
@@ -421,6 +429,7 @@ public final class LedgerState {
         AdjustmentView adjustments = archive.adjustments.view();
         new OlderRestaters(adjustments.store())
                 .convertOnce(adjustments, restoration.inheritedPosition(), progress.routing(), settings);
+        inheritRestaters(); // Release 0.4 restored without them.
     }
 
     private int format() {

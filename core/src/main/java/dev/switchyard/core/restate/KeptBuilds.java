@@ -1,5 +1,6 @@
 package dev.switchyard.core.restate;
 
+import dev.switchyard.core.adjustment.InheritedRestaters;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.adjustment.RestateOrder;
@@ -22,7 +23,7 @@ public record KeptBuilds(RestateHost node) {
     /** Releases up to 0.4 kept none. One that is gone is refused, and its windows' backfills then wait for an operator. */
     void keepThoseOfOlderReleases() {
         for (Restaters.Span span : restaters()) {
-            if (!node.keptBuilds().containsKey(span.build())) {
+            if (!InheritedRestaters.includes(span) && !node.keptBuilds().containsKey(span.build())) {
                 node.keepBuild(span.version(), span.build());
             }
         }

@@ -5,6 +5,7 @@ import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.adjustment.InvoiceStanding;
+import dev.switchyard.core.adjustment.OlderRestaters;
 import dev.switchyard.core.adjustment.RestateRuns;
 import dev.switchyard.core.adjustment.RestatedSpan;
 import dev.switchyard.core.adjustment.RestatedSpans;
@@ -88,6 +89,7 @@ final class AdjustmentQuestions {
                 Unfinished.in(view.store()),
                 new RestateRuns(view.store()).all(),
                 new Restaters(view.store()).all(),
+                new OlderRestaters(view.store()).all(),
                 reads.inheritedPosition());
     }
 

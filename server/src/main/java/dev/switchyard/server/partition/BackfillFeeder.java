@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.InheritedRestaters;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
@@ -169,8 +170,10 @@ final class BackfillFeeder implements Backfiller.Host {
             }
         });
         CompletableFuture<List<Commit>> rows = build == null
-                ? CompletableFuture.failedFuture(
-                        new IllegalStateException("this node knows no such build of " + run.version()))
+                ? CompletableFuture.failedFuture(new IllegalStateException(
+                        restated != null && InheritedRestaters.includes(restated)
+                                ? "an earlier cluster restated it, and a backup carries no build"
+                                : "this node knows no such build of " + run.version()))
                 : computation.start(node.sideWorkers(), build);
         deliver(
                 restated == null ? task(COMPUTE) : taskFor(restated),
