@@ -112,7 +112,7 @@ public record Recomputes(Timeline timeline, Settings settings) {
     }
 
     /** The version's orders of one kind, in the epochs after one, oldest first. */
-    List<LedgerOrder> ordersAfter(long epoch, LedgerOrder.Kind kind, String version) {
+    public List<LedgerOrder> ordersAfter(long epoch, LedgerOrder.Kind kind, String version) {
         return epochsAfter(epoch).stream()
                 .map(Epoch::order)
                 .filter(order ->

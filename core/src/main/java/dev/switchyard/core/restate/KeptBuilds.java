@@ -1,8 +1,8 @@
 package dev.switchyard.core.restate;
 
-import dev.switchyard.core.adjustment.InheritedRestaters;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillStanding;
+import dev.switchyard.core.adjustment.InheritedRestaters;
 import dev.switchyard.core.adjustment.RestateOrder;
 import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.control.Outcome;

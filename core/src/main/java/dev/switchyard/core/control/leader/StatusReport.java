@@ -19,6 +19,7 @@ import dev.switchyard.core.control.leader.Status.Health;
 import dev.switchyard.core.control.leader.Status.VersionState;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
@@ -257,7 +258,7 @@ public record StatusReport(
             for (WorkerReport worker : node.beat().workers()) {
                 Lane lane = worker.lane();
                 worker.stuck().stream()
-                        .filter(event -> computes || event.spoilsCommits())
+                        .filter(event -> event.spoilsCommits() ? !isOnItsWayToLedger(worker) : computes)
                         .forEach(event -> stuck.add(new Status.Stuck(
                                 lane.version(),
                                 lane.shadow(),
@@ -268,6 +269,28 @@ public record StatusReport(
             }
         }
         return stuck;
+    }
+
+    /**
+     * Whoever has seen a late addition here must find its invoices refused, so it shows once the ledger has the order,
+     * which takes a tick. If that cannot happen now, it shows at once, beside the cause.
+     */
+    private boolean isOnItsWayToLedger(WorkerReport worker) {
+        if (ledger == null
+                || (clockTrouble != null && clockTrouble.stopped())
+                || worker.stuck().stream().noneMatch(WorkerReport.Stuck::spoilsCommits)) {
+            return false;
+        }
+        if (!config.lateUses().containsKey(worker.build())) {
+            return beats().stream().anyMatch(beat -> beat.lateUses().containsKey(worker.build()));
+        }
+        return new Recomputes(timeline, charter.settings())
+                        .ordersAfter(
+                                ledger.epoch(),
+                                LedgerOrder.Kind.DOUBT,
+                                worker.lane().version())
+                        .stream()
+                        .anyMatch(order -> order.build().equals(worker.build()));
     }
 
     private String remedy(String version, WorkerReport.Stuck event) {
@@ -375,11 +398,11 @@ public record StatusReport(
         return idle;
     }
 
-    private static @Nullable String whyIdle(WorkerReport worker) {
+    private @Nullable String whyIdle(WorkerReport worker) {
         if (worker.loadError() != null) {
             return worker.loadError();
         }
-        if (!worker.stuck().isEmpty()) {
+        if (!worker.stuck().isEmpty() && !isOnItsWayToLedger(worker)) {
             return worker.stuck().get(0).error();
         }
         return worker.crashes() >= MANY_CRASHES ? "its worker keeps dying; see the node's log" : null;

@@ -1,0 +1,100 @@
+package dev.switchyard.system.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchyard.job.Event;
+import dev.switchyard.job.Job;
+import dev.switchyard.job.Meters;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.system.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class LateAdditionInvoicesTest {
+    private static final Settings SETTINGS = Settings.of(List.of(2L, 4L), 8, 1, 1, 3);
+
+    @RegisterExtension
+    static final Children CHILDREN = new Children();
+
+    /** Bills each event, and once more when a file appears. */
+    public static final class AddsAgain implements Job {
+        private Path signal = Path.of("");
+
+        @Override
+        public void configure(Map<String, String> settings) {
+            signal = Path.of(settings.get("signal"));
+        }
+
+        @Override
+        public void process(Event event, Meters meters) {
+            meters.addAsSent();
+            Runnable again = () -> {
+                if (Files.exists(signal)) {
+                    meters.addAsSent();
+                }
+            };
+            Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(again, 0, 20, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    @Test
+    void onceStatusReportsItEveryWayToAnInvoiceRefuses(@TempDir Path folder) throws Exception {
+        Path signal = folder.resolve("add-now");
+        Path backup = folder.resolve("backup");
+        Instant from;
+        try (Postgres postgres = new Postgres(CHILDREN);
+                TestCluster cluster = TestCluster.of(3, SETTINGS).start()) {
+            cluster.done("patch", "v1", "--jar", cluster.jar(AddsAgain.class), "--set", "signal=" + signal);
+            Instant time = Instant.now();
+            from = Instant.ofEpochSecond(Events.window(time).startS());
+            Events.send(cluster, Events.json("acme", "calls", 1, time, 7));
+            TestCluster.await(
+                    "the window seals",
+                    () -> cluster.api()
+                            .usage("acme", 2, from, from.plusSeconds(2))
+                            .sealed());
+            Object[] sink = {"sink", "postgres", "--once", "--database", postgres.url(), "--schema", "late"};
+            String missed = "SELECT DISTINCT reason FROM late.missed WHERE tstzrange(since, until) @> '%s'::timestamptz"
+                    .formatted(time);
+            cluster.run(sink).exits(0);
+            assertThat(postgres.sql(missed)).isEmpty();
+
+            // The ledger hears with the next tick, so just after one it has longest to wait.
+            Instant tick = cluster.status().logTime();
+            TestCluster.await("a tick", () -> cluster.status().logTime().isAfter(tick));
+            Files.createFile(signal);
+            TestCluster.await(
+                    "any part of status reports it",
+                    () -> Json.MAPPER.valueToTree(cluster.status()).toString().contains("process had returned"));
+
+            assertRefusesInvoices(cluster, from);
+            cluster.run(sink).exits(0);
+            assertThat(postgres.sql(missed)).containsExactly("uncorrected");
+            cluster.done("backup", backup);
+        }
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
+            fresh.done("restore", backup);
+            assertRefusesInvoices(fresh, from);
+        }
+    }
+
+    private static void assertRefusesInvoices(TestCluster cluster, Instant from) {
+        Instant to = from.plusSeconds(2);
+        assertThatThrownBy(() -> cluster.api().usage("acme", 2, from, to)).hasMessageContaining("may lack additions");
+        assertThat(cluster.run("export", "--from", from, "--to", to).exits(1).stderr())
+                .contains("may lack additions");
+    }
+}
