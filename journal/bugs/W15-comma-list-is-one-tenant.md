@@ -6,9 +6,11 @@
 
 **Cause.** Any text has a bucket, so the ramp held back the bucket of a tenant named `whale-0,whale-1`. A typo did the same.
 
-**Fix.** `ramp set`, `start` and `plan` ask for each name's usage in the last 1,000 windows of each size, and for its adjustments. They refuse a name that has none,
+**Fix.** The node that takes a ramp's command or preview asks the ledger for each name's usage in the last 1,000 windows of each size, and for its adjustments. It refuses a name that has none,
 unless `--allow-unseen` is given. Splitting at commas was the other way, but `Acme, Inc.` is a tenant's name, and that would not catch a typo.
 
-**Cost.** One read for a busy tenant, and three for an unknown one. A tenant whose first window is still pending counts as unseen. `POST /v1/commands` takes a JSON list, and does not check it.
+**Cost.** One read for a busy tenant, and three for an unknown one. A tenant whose first window is still pending counts as unseen.
+
+**Wrong guess.** At first only the command line checked, since a JSON list has no trouble with commas. But it has typos too.
 
 **Test.** `RampCommandsTest.aNameThatIsNoTenantsIsRefusedUnlessTheOperatorInsists`.

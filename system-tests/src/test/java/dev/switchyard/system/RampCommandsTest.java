@@ -1,7 +1,9 @@
 package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
@@ -47,8 +49,18 @@ class RampCommandsTest {
                         .exits(2)
                         .stderr())
                 .contains("usage of 'B'.", "--allow-unseen");
+        Map<String, ?> plan = Map.of("command", "ramp_start", "version", "v2", "last", List.of("a", "typo"));
+        for (String path : List.of(
+                "/v1/ramp/preview", "/v1/commands?revision=" + CLUSTER.status().revision())) {
+            assertThatThrownBy(() -> CLUSTER.api().post(path, plan, JsonNode.class))
+                    .hasMessageContainingAll("usage of 'typo'.", "allow_unseen=true");
+        }
         assertThat(CLUSTER.status().epoch()).isEqualTo(epoch);
 
+        new Biller(CLUSTER).backfill(List.of(Biller.event("backfilled", now.minusSeconds(86_400), 1)));
+        new Biller(CLUSTER).awaitAdjustments("backfilled", 1);
+        CLUSTER.done("ramp", "plan", "v2", "--first", "backfilled");
+        CLUSTER.done("ramp", "plan", "v2", "--first", "new", "--allow-unseen");
         CLUSTER.done("ramp", "set", "v2", "5", "--last", "a", "--last", "Acme, Inc.");
         CLUSTER.done("ramp", "set", "v2", "10", "--last", "new", "--allow-unseen");
     }

@@ -128,10 +128,6 @@ final class Operator {
         return status.has("nodes");
     }
 
-    ClusterApi api() {
-        return node;
-    }
-
     JsonNode get(String path) {
         return node.get(path, JsonNode.class);
     }
@@ -148,12 +144,18 @@ final class Operator {
 
     /** Says what it has seen, so that the command cannot undo a later one however long it is held up. */
     Outcome execute(Command command) {
+        return execute(command, false);
+    }
+
+    /** @param allowUnseen whether a ramp may name tenants that have no usage */
+    Outcome execute(Command command, boolean allowUnseen) {
         JsonNode seen = hasCommanded ? get(STATUS) : status;
         hasCommanded = true;
         return post(
                 "/v1/commands"
                         + (seen.has("revision")
                                 ? "?revision=" + seen.path("revision").asLong()
+                                        + (allowUnseen ? "&allow_unseen=true" : "")
                                 : ""),
                 command);
     }

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,15 +45,6 @@ public final class RampCommand extends CommandGroup {
 
         @Option(names = "--allow-unseen", description = "Take tenants that have no usage yet.")
         private boolean allowUnseen;
-
-        /** Refuses a name that seems to be no tenant's. */
-        Operator checkedWith(Operator operator) {
-            List<String> named = Stream.concat(first.stream(), last.stream()).toList();
-            if (!allowUnseen && !named.isEmpty()) {
-                new KnownTenants(operator.api(), operator.status()).require(named);
-            }
-            return operator;
-        }
     }
 
     /** What {@code start} does and {@code plan} shows. */
@@ -120,7 +110,7 @@ public final class RampCommand extends CommandGroup {
 
         @Override
         public Integer call() {
-            return print(options.selection.checkedWith(connect()).execute(options.plan()));
+            return print(connect().execute(options.plan(), options.selection.allowUnseen));
         }
     }
 
@@ -131,9 +121,10 @@ public final class RampCommand extends CommandGroup {
 
         @Override
         public Integer call() {
-            JsonNode preview = options.selection
-                    .checkedWith(connect())
-                    .post("/v1/ramp/preview", options.plan())
+            JsonNode preview = connect()
+                    .post(
+                            "/v1/ramp/preview" + (options.selection.allowUnseen ? "?allow_unseen=true" : ""),
+                            options.plan())
                     .reply();
             return out.result(preview, RampText.preview(Operator.convert(preview, RampPreview.class)));
         }
@@ -152,9 +143,10 @@ public final class RampCommand extends CommandGroup {
 
         @Override
         public Integer call() {
-            return print(selection
-                    .checkedWith(connect())
-                    .execute(new RampSet(version, percent, selection.by, selection.first, selection.last)));
+            return print(connect()
+                    .execute(
+                            new RampSet(version, percent, selection.by, selection.first, selection.last),
+                            selection.allowUnseen));
         }
     }
 

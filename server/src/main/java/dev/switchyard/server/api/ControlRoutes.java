@@ -31,6 +31,7 @@ final class ControlRoutes {
             "The old build added too late, so windows that it has sealed may lack additions: `switchyard export` refuses and names them, and `switchyard restate` corrects them";
 
     private final ControlClient control;
+    private final KnownTenants tenants;
     private final Executor renderers;
 
     /** For tokens that may not see all tenants, whose names can be in stuck events, reasons and job settings. */
@@ -44,7 +45,8 @@ final class ControlRoutes {
 
     private record BriefVersion(String name, Status.VersionState state, double percent) {}
 
-    ControlRoutes(ControlClient control, Executor renderers) {
+    ControlRoutes(ControlClient control, KnownTenants tenants, Executor renderers) {
+        this.tenants = tenants;
         this.control = control;
         this.renderers = renderers;
     }
@@ -53,8 +55,8 @@ final class ControlRoutes {
         return List.of(
                 Route.get("/v1/status", Access.ANY_TOKEN, this::status).withQuery("partial"),
                 Route.get("/v1/trail", Access.READ_ALL, this::trail).withQuery("before", "limit"),
-                Route.post("/v1/commands", Access.OPERATE, this::command).withQuery("revision"),
-                Route.post("/v1/ramp/preview", Access.OPERATE, this::preview),
+                Route.post("/v1/commands", Access.OPERATE, this::command).withQuery("revision", "allow_unseen"),
+                Route.post("/v1/ramp/preview", Access.OPERATE, this::preview).withQuery("allow_unseen"),
                 Route.post("/v1/jars", Access.OPERATE, this::putJar)
                         .withBody(ControlClient.MAX_JAR_BYTES, 2L * ControlClient.MAX_JAR_BYTES));
     }
@@ -103,11 +105,16 @@ final class ControlRoutes {
         if (given < 0 && !Precedence.stopsRamp(command)) {
             throw new Problem(428, NEEDS_REVISION);
         }
-        return (given < 0 ? control.seenRevision() : CompletableFuture.completedFuture(given))
+        return checkTenants(command, request)
+                .thenCompose(checked -> given < 0 ? control.seenRevision() : CompletableFuture.completedFuture(given))
                 .thenCompose(seen -> command instanceof Command.Patch patch
                         ? patch(patch, grant, seen)
                         : control.execute(command, grant, seen))
                 .thenApply(ControlRoutes::render);
+    }
+
+    private CompletableFuture<Void> checkTenants(Command command, Request request) {
+        return request.flag("allow_unseen") ? CompletableFuture.completedFuture(null) : tenants.require(command);
     }
 
     /** Also recomputes if the old build's commits may lack additions. A patch must get through even if that cannot. */
@@ -144,7 +151,9 @@ final class ControlRoutes {
         if (!(request.json(Command.class) instanceof Command.RampStart plan)) {
             throw Problem.badRequest("only a ramp_start command has a preview");
         }
-        return control.preview(plan).thenApply(ControlRoutes::render);
+        return checkTenants(plan, request)
+                .thenCompose(checked -> control.preview(plan))
+                .thenApply(ControlRoutes::render);
     }
 
     private CompletableFuture<Response> putJar(Request request) {

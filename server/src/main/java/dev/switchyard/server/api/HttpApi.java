@@ -69,7 +69,9 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers, node.reads()).routes());
         routes.addAll(new UsageRoute(node.settings(), node.ledger(), node.reads(), node.link()::timeline).routes());
         routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers.prompt()).routes());
-        routes.addAll(new ControlRoutes(node.control(), renderers.prompt()).routes());
+        KnownTenants tenants = new KnownTenants(
+                node.ledger(), node.settings(), () -> node.link().timeline().timeS());
+        routes.addAll(new ControlRoutes(node.control(), tenants, renderers.prompt()).routes());
         routes.addAll(new MonitoringRoutes(node, renderers.prompt()).routes());
         routes.addAll(StaticRoutes.routes());
         routes.addAll(moreRoutes);
