@@ -15,7 +15,8 @@ decision into the entry as `keepsBuild`. Entries of release 0.4 lack that field,
 A field in `JobVersion` was the other way, but a snapshot of 0.4 could not have filled it.
 
 **Others of the kind.** A job's late addition was known by words in its error, which can quote a sender's data. It is now a field of the report. Its span began at a line of the trail, and now comes from the timeline.
-Three other causes are known by how an error begins, which a job's own never does.
+Whether a failure is the node's, or in a backfill, was known by how its error began, and `up` knew stopped time by a warning's words. Those are fields now.
+Revoked tokens and removed nodes are still looked up in the trail, through `Departure`, which writes only the bare name there. A set of their own would be a second copy in every snapshot.
 
 **Cost.** A repair can wait for as long as a build may load. The windows that differ do not seal meanwhile.
 

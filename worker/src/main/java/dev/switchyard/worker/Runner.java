@@ -164,8 +164,8 @@ final class Runner implements Runnable {
         } catch (ScratchFile.Failure e) {
             send(
                     run,
-                    WorkerReport.Stuck.withoutEvent(
-                            run.task.partition(), Instant.now(), String.valueOf(e.getMessage())));
+                    WorkerReport.Stuck.withoutEvent(run.task.partition(), Instant.now(), String.valueOf(e.getMessage()))
+                            .forLackOf(WorkerReport.Stuck.Lack.SCRATCH));
             end(attempt);
         } catch (Throwable e) {
             WorkerMain.freeReserveOn(e);

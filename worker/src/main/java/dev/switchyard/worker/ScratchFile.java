@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.switchyard.core.spill.RowFiles;
-import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import java.io.EOFException;
 import java.io.IOException;
@@ -22,7 +21,7 @@ final class ScratchFile implements RowFiles.Draft, RowFiles.Stored {
         private static final long serialVersionUID = 1;
 
         private Failure(Path folder, IOException cause) {
-            super(WorkerReport.Stuck.NO_SCRATCH + folder + ": " + cause, cause);
+            super("its node cannot keep rows in " + folder + ": " + cause, cause);
         }
     }
 

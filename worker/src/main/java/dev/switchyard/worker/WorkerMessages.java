@@ -123,12 +123,13 @@ public final class WorkerMessages {
                 .putString(stuck.id())
                 .putFixed(ChronoUnit.NANOS.between(Instant.EPOCH, stuck.time()))
                 .putString(stuck.error())
+                .putBoolean(stuck.nodeLacks() == Stuck.Lack.SCRATCH)
                 .bytes();
     }
 
     public static Stuck decodeStuck(Bytes body) {
         Decoder in = new Decoder(body);
-        return new Stuck(
+        Stuck stuck = new Stuck(
                 in.getInt(),
                 in.getString(),
                 in.getString(),
@@ -136,6 +137,7 @@ public final class WorkerMessages {
                 in.getString(),
                 Instant.EPOCH.plusNanos(in.getFixed()),
                 in.getString());
+        return in.getBoolean() ? stuck.forLackOf(Stuck.Lack.SCRATCH) : stuck;
     }
 
     private static Encoder putOptional(Encoder out, @Nullable String text) {

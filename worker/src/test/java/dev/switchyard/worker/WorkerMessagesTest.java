@@ -50,5 +50,7 @@ class WorkerMessagesTest {
     void aStuckEventArrivesWhole() {
         Stuck stuck = new Stuck(17, "ténant", "meter", "source", "id", Instant.ofEpochSecond(1_800_000_000, 5), "why");
         assertThat(WorkerMessages.decodeStuck(WorkerMessages.encode(stuck))).isEqualTo(stuck);
+        Stuck full = stuck.forLackOf(Stuck.Lack.SCRATCH);
+        assertThat(WorkerMessages.decodeStuck(WorkerMessages.encode(full))).isEqualTo(full);
     }
 }

@@ -8,7 +8,6 @@ import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.core.control.Command;
-import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Durations;
@@ -78,11 +77,13 @@ final class Readiness {
                 .flatMap(Optional::stream)
                 .findFirst()
                 .orElse("");
-        if (foundingOffset != null && obstacle.contains(ClockTrouble.UNBEGUN)) {
+        boolean stopped = last != null && last.timeStopped() != null;
+        if (foundingOffset != null
+                && stopped
+                && Objects.requireNonNull(last).logTime().equals(Instant.EPOCH)) {
             confirm(Instant.now().plus(foundingOffset));
         }
-        stoppedSinceMs =
-                obstacle.contains(ClockTrouble.STOPPED) ? Math.min(stoppedSinceMs, Loops.nowMs()) : Long.MAX_VALUE;
+        stoppedSinceMs = stopped ? Math.min(stoppedSinceMs, Loops.nowMs()) : Long.MAX_VALUE;
         if (Loops.nowMs() - stoppedSinceMs > STOPPED_LIMIT_MS) {
             throw Failure.unknown("the nodes run, but take no events. " + obstacle);
         }
@@ -98,6 +99,7 @@ final class Readiness {
     }
 
     private Optional<String> obstacle(ClusterApi node) {
+        last = null;
         try {
             last = node.get("/v1/status?partial=true", Status.class);
             Optional<String> obstacle = obstacle(last);
@@ -117,11 +119,8 @@ final class Readiness {
         if (!status.waiting().isEmpty()) {
             return Optional.of(status.waiting().get(0).advice());
         }
-        Optional<String> stopped = status.warnings().stream()
-                .filter(warning -> warning.startsWith(ClockTrouble.STOPPED))
-                .findAny();
-        if (stopped.isPresent()) {
-            return stopped;
+        if (status.timeStopped() != null) {
+            return Optional.of(status.timeStopped());
         }
         if (status.degraded() != null) {
             return Optional.of(status.degraded());

@@ -156,9 +156,8 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
         try {
             windows = call.apply(part);
         } catch (ApiException e) {
-            String cause = String.valueOf(e.getMessage());
-            if (e.status() == HttpURLConnection.HTTP_GONE && cause.contains("incomplete=true")) {
-                throw Failure.refused(cause.replace("incomplete=true", "--allow-incomplete"));
+            if (e.status() == HttpURLConnection.HTTP_GONE) {
+                throw Failure.refused(String.valueOf(e.getMessage()).replace("incomplete=true", "--allow-incomplete"));
             }
             if (e.status() != HttpURLConnection.HTTP_BAD_REQUEST || part.windows() == 1) {
                 throw e;

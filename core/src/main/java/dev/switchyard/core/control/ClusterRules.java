@@ -138,13 +138,14 @@ final class ClusterRules {
         Map<String, Grant> tokens = new TreeMap<>(state.config.tokens());
         boolean known = tokens.values().removeIf(grant -> grant.name().equals(name));
         // A mistyped name must not look like a leaked token made safe.
-        Refusal.unless(known || state.noted("token_revoke", name), "no token is named " + name + "; status lists them");
+        Refusal.unless(
+                known || state.hasLeft(Departure.TOKEN, name), "no token is named " + name + "; status lists them");
         if (known) {
             Refusal.unless(
                     tokens.values().stream().anyMatch(grant -> grant.role() == Grant.Role.OPERATE),
                     name + " is the last operator token; create another first");
             state.config = state.config.withTokens(tokens);
-            state.note(actor, "token_revoke", name, null);
+            Departure.TOKEN.note(state, actor, name);
         }
         return Outcome.done("the token " + name + " is revoked", Map.of("name", name));
     }
@@ -219,7 +220,8 @@ final class ClusterRules {
     private Outcome remove(String node, @Nullable String objection) {
         Roster roster = state.roster;
         boolean known = roster.seats().containsKey(node);
-        Refusal.unless(known || state.noted("node_remove", node), "no node is named " + node + "; status lists them");
+        Refusal.unless(
+                known || state.hasLeft(Departure.NODE, node), "no node is named " + node + "; status lists them");
         if (known) {
             Refusal.unless(
                     roster.groupsOn(node).isEmpty()
@@ -227,7 +229,7 @@ final class ClusterRules {
                     node + " holds replicas; drain it, with three other nodes up, and wait until status shows none");
             Refusal.ifAny(objection);
             state.roster = roster.withSeats(seats -> seats.remove(node));
-            state.note(actor, "node_remove", node, null);
+            Departure.NODE.note(state, actor, node);
         }
         return Outcome.done(node + " is removed", Map.of("node", node));
     }

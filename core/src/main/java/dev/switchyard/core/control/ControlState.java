@@ -325,10 +325,8 @@ public final class ControlState {
         trail.add(new TrailEntry(revision, Instant.ofEpochSecond(timeS()), actor, action, detail, epoch));
     }
 
-    boolean noted(String action, String detail) {
-        return trail.stream()
-                .anyMatch(
-                        entry -> entry.action().equals(action) && entry.detail().equals(detail));
+    boolean hasLeft(Departure kind, String name) {
+        return trail.stream().anyMatch(entry -> kind.isOf(name, entry));
     }
 
     private void store(ControlEntry.JarChunk chunk) {

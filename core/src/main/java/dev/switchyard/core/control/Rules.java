@@ -136,7 +136,7 @@ final class Rules {
     private boolean isRevoked(String token) {
         return state.config.tokens().values().stream()
                         .noneMatch(grant -> grant.name().equals(token))
-                && state.noted("token_revoke", token);
+                && state.hasLeft(Departure.TOKEN, token);
     }
 
     private Outcome decide(Change.Order order, Command command, String actor) {

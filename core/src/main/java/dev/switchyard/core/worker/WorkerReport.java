@@ -1,6 +1,7 @@
 package dev.switchyard.core.worker;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.timeline.Lane;
 import java.time.Instant;
@@ -29,6 +30,8 @@ public record WorkerReport(
      *
      * @param spoilsCommits whether earlier commits may lack additions, so that going on from the last one is not enough.
      *     The error cannot say so, since it may quote a sender's data.
+     * @param inBackfill whether only adjustments wait for it
+     * @param nodeLacks null if the job is at fault
      */
     public record Stuck(
             int partition,
@@ -38,13 +41,20 @@ public record WorkerReport(
             String id,
             Instant time,
             String error,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean spoilsCommits) {
-        public static final String IN_BACKFILL = "in a backfill: ";
-        public static final String NO_SCRATCH = "its node cannot keep rows in ";
-        public static final String NO_PROCESS = "its node cannot start a worker: ";
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean spoilsCommits,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inBackfill,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Lack nodeLacks) {
+        public enum Lack {
+            @JsonProperty("process")
+            PROCESS,
+            @JsonProperty("scratch")
+            SCRATCH
+        }
 
         public Stuck(int partition, String tenant, String meter, String source, String id, Instant time, String error) {
-            this(partition, tenant, meter, source, id, time, error, false);
+            this(partition, tenant, meter, source, id, time, error, false, false, null);
         }
 
         /** For the event at which a reader stands. */
@@ -62,25 +72,30 @@ public record WorkerReport(
         }
 
         public Stuck asLateUse() {
-            return new Stuck(partition, tenant, meter, source, id, time, error, true);
+            return new Stuck(partition, tenant, meter, source, id, time, error, true, inBackfill, nodeLacks);
+        }
+
+        public Stuck asInBackfill() {
+            return new Stuck(
+                    partition,
+                    tenant,
+                    meter,
+                    source,
+                    id,
+                    time,
+                    "in a backfill: " + error,
+                    spoilsCommits,
+                    true,
+                    nodeLacks);
+        }
+
+        public Stuck forLackOf(Lack lack) {
+            return new Stuck(partition, tenant, meter, source, id, time, error, spoilsCommits, inBackfill, lack);
         }
 
         /** Whether the node failed, and not the job. */
         public boolean isOfTheMachine() {
-            return lacksScratch() || lacksProcess();
-        }
-
-        public boolean lacksProcess() {
-            return !hasEvent() && error.startsWith(NO_PROCESS);
-        }
-
-        public boolean lacksScratch() {
-            return !hasEvent() && (error.startsWith(NO_SCRATCH) || error.startsWith(IN_BACKFILL + NO_SCRATCH));
-        }
-
-        /** Whether only adjustments wait for it. */
-        public boolean inBackfill() {
-            return error.startsWith(IN_BACKFILL);
+            return nodeLacks != null;
         }
 
         /** To follow the name of what is stuck. */

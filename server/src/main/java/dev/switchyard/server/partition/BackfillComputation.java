@@ -100,14 +100,7 @@ final class BackfillComputation implements RunListener {
     public void ended(WorkerReport.@Nullable Stuck event) {
         if (event != null) {
             failedBucket = event.hasEvent() ? OptionalInt.of(Partitioner.bucket(event.tenant())) : OptionalInt.empty();
-            onStuck.accept(new WorkerReport.Stuck(
-                    event.partition(),
-                    event.tenant(),
-                    event.meter(),
-                    event.source(),
-                    event.id(),
-                    event.time(),
-                    WorkerReport.Stuck.IN_BACKFILL + event.error()));
+            onStuck.accept(event.asInBackfill());
         }
         result.completeExceptionally(new IllegalStateException(event == null ? "the worker died" : event.error()));
     }

@@ -166,7 +166,7 @@ final class Supervised implements LaneWorker {
                 started.keepsDying();
             }
             WorkerReport.Stuck earlier = failedStart;
-            if (earlier != null && earlier.lacksProcess()) {
+            if (earlier != null && earlier.nodeLacks() == WorkerReport.Stuck.Lack.PROCESS) {
                 failedStart = null;
             }
             process = started;
@@ -183,7 +183,8 @@ final class Supervised implements LaneWorker {
             LOG.warn("Could not start the worker of {}: {}", lane, e.toString());
             if (e instanceof IOException) {
                 failedStart = WorkerReport.Stuck.withoutEvent(
-                        0, Instant.now(), WorkerReport.Stuck.NO_PROCESS + e.getMessage());
+                                0, Instant.now(), "its node cannot start a worker: " + e.getMessage())
+                        .forLackOf(WorkerReport.Stuck.Lack.PROCESS);
             }
             stopPredecessor();
             pause(nowMs);

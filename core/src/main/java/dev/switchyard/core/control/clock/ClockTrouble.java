@@ -11,11 +11,7 @@ import java.util.stream.LongStream;
  * @param clocksAheadMs how far the wall clocks are ahead of the time that control keeps, if they are
  */
 public record ClockTrouble(boolean stopped, long clocksAheadMs, String message) {
-    /** How the message begins while it is stopped. */
-    public static final String STOPPED = "Log time stands still";
-
-    /** How it begins while there has been no tick. */
-    public static final String UNBEGUN = STOPPED + ": it cannot begin";
+    private static final String STOPPED = "Log time stands still";
 
     private static final String CONFIRM =
             "If they are wrong, put them right. If it really is %1$s, run: switchyard confirm-time %1$s";
@@ -43,8 +39,8 @@ public record ClockTrouble(boolean stopped, long clocksAheadMs, String message) 
         return new ClockTrouble(
                 true,
                 0,
-                UNBEGUN
-                        + " until a synchronized clock (see timedatectl) or an operator bears out the nodes' wall clocks. "
+                STOPPED
+                        + ": it cannot begin until a synchronized clock (see timedatectl) or an operator bears out the nodes' wall clocks. "
                         + CONFIRM.formatted(clocks));
     }
 

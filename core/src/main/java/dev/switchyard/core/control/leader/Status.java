@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision rises with every command, and tells control what the sender of the next one has seen
  * @param caughtUp whether every replica is current and in the zone where it belongs, so that it is safe to restart a node
  * @param degraded why this status may be old or partial, such as control having no leader; null if it is neither
+ * @param timeStopped why log time stands still, if it does
  * @param warnings what an operator must see to, such as clocks that have jumped
  * @param rememberedSince an identity that was accepted from this log time on is a duplicate whatever its time
  * @param certainSince a too-late event with this time or a later one has never counted; null if that holds for any time
@@ -37,6 +38,7 @@ public record Status(
         long revision,
         boolean caughtUp,
         @Nullable String degraded,
+        @Nullable String timeStopped,
         List<String> warnings,
         Settings settings,
         Retention retention,

@@ -90,6 +90,7 @@ public record StatusReport(
                 config.revision(),
                 replicasCaughtUp && copying.isEmpty(),
                 degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
+                clockTrouble != null && clockTrouble.stopped() ? clockTrouble.message() : null,
                 warnings(nodes, groups, copying),
                 charter.settings(),
                 config.retention(),
@@ -294,10 +295,12 @@ public record StatusReport(
     }
 
     private String remedy(String version, WorkerReport.Stuck event) {
-        if (event.lacksProcess()) {
+        if (event.nodeLacks() == WorkerReport.Stuck.Lack.PROCESS) {
             return "raise the node's limits on open files, processes or memory, or drain the node";
         }
-        return event.lacksScratch() ? "make room in that folder, or drain the node" : fix(version);
+        return event.nodeLacks() == WorkerReport.Stuck.Lack.SCRATCH
+                ? "make room in that folder, or drain the node"
+                : fix(version);
     }
 
     private static String ledgerFull(LedgerSummary.Memory memory) {

@@ -158,8 +158,8 @@ class PlanTest {
     @Test
     void aFullTemporaryFolderHoldsThePlanAndIsNotBlamedOnTheCandidate() {
         startAndReach(25);
-        WorkerReport.Stuck full =
-                WorkerReport.Stuck.withoutEvent(3, Instant.EPOCH, WorkerReport.Stuck.NO_SCRATCH + "/tmp: no space");
+        WorkerReport.Stuck full = WorkerReport.Stuck.withoutEvent(3, Instant.EPOCH, "/tmp: no space")
+                .forLackOf(WorkerReport.Stuck.Lack.SCRATCH);
         rig.worker = (node, ok) -> ok.lane().equals(Lane.owner("v2"))
                 ? new WorkerReport(ok.lane(), ok.build(), true, null, 0, List.of(full), 0)
                 : ok;

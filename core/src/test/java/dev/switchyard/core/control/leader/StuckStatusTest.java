@@ -6,11 +6,13 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.worker.WorkerReport;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StuckStatusTest {
-    private static final WorkerReport.Stuck NO_DESCRIPTORS =
-            WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, WorkerReport.Stuck.NO_PROCESS + "12 free descriptors");
+    private static final WorkerReport.Stuck NO_DESCRIPTORS = WorkerReport.Stuck.withoutEvent(
+                    0, Instant.EPOCH, "12 free descriptors")
+            .forLackOf(WorkerReport.Stuck.Lack.PROCESS);
 
     private final Rig rig = new Rig();
 
@@ -31,6 +33,32 @@ class StuckStatusTest {
         failOnN0(WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, "too late").asLateUse());
 
         assertThat(rig.status().stuck()).extracting(Status.Stuck::node).containsExactly("n0");
+    }
+
+    @Test
+    void aLateAdditionShowsOnlyOnceTheLedgerRefusesItsInvoices() {
+        addLateWhileTheLedgerIsSilent();
+        assertThat(rig.status().stuck()).isEmpty();
+        assertThat(rig.status().warnings()).noneMatch(warning -> warning.contains("too late"));
+
+        rig.ledgerUp = true;
+        rig.run(1);
+        assertThat(rig.status().stuck()).hasSize(1);
+    }
+
+    @Test
+    void aLedgerThatIsDownDoesNotHideALateAddition() {
+        addLateWhileTheLedgerIsSilent();
+        rig.runUntil(() -> rig.status().degraded() != null);
+
+        assertThat(rig.status().stuck()).hasSize(1);
+    }
+
+    private void addLateWhileTheLedgerIsSilent() {
+        rig.run(1);
+        rig.ledgerUp = false;
+        rig.lateUses.put("n0", Map.of(rig.state.config().builds().get("v1").id(), "too late"));
+        failOnN0(WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, "too late").asLateUse());
     }
 
     private void failOnN0(WorkerReport.Stuck cause) {
