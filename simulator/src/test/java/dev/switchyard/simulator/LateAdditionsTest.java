@@ -61,6 +61,14 @@ class LateAdditionsTest {
     }
 
     @Test
+    void aGuardDoesNotVouchForUnsealedWindowsSinceItMayYetBeWaived() {
+        ownFrom(10, CANARY, new GuardTerms(2, "v2", "v1", 0, List.of()));
+        late().doubt(LedgerOrder.doubt("v2", START_S + 99, "v2-b1", 0), START_S, START_S + 60);
+
+        assertThat(refused("acme")).isEqualTo(".....xxxxx .x");
+    }
+
+    @Test
     void whatHadSealedBeforeTheBuildBeganIsSpared() {
         ownFrom(10, CANARY, null);
         doubt(START_S + 60);
@@ -82,15 +90,28 @@ class LateAdditionsTest {
     void aRecomputeAndARestatementEachPutTheirOwnWindowsRight() {
         ownFrom(10, CANARY, null);
         doubt(0);
-        LedgerOrder.Reach whole = new LedgerOrder.Reach(0, 0, true, 0, null);
-        Map<String, Long> sealedS = Map.of("v1", START_S + 95, "v2", START_S + 95);
 
-        late().recomputed(LedgerOrder.hold("v2", START_S + 99, "v2-b2", null, START_S, whole)
-                .replacement(START_S + 99, sealedS));
+        recompute("v2-b2", null);
         assertThat(refused("acme")).isEqualTo(".xxxxxxx.. ..");
 
         take(RestatedSpans.finishing(START_S + 30, START_S + 50));
         assertThat(refused("acme")).isEqualTo(".xx..xxx.. ..");
+    }
+
+    @Test
+    void aRecomputeThatGivesThemTheRowsOfABuildInDoubtPutsNothingRight() {
+        ownFrom(10, CANARY, null);
+        order(LedgerOrder.doubt("v1", START_S + 99, "v1-b0", 0));
+        order(LedgerOrder.doubt("v2", START_S + 99, "v2-b1", 0));
+        doubt(0);
+
+        recompute("v2-b1", null);
+        recompute("v2-b2", "v1");
+        assertThat(refused("acme")).isEqualTo(".xxxxxxxxx .x");
+
+        order(LedgerOrder.fence("v1", START_S + 99, "v1-b3"));
+        recompute("v2-b4", "v1");
+        assertThat(refused("acme")).isEqualTo(".xxxxxxx.. ..");
     }
 
     @Test
@@ -112,8 +133,19 @@ class LateAdditionsTest {
         timeline = timeline.withTick(START_S + afterS - 1).withEpoch(owners, Map.of(), guard, null, SETTINGS);
     }
 
+    private void order(LedgerOrder order) {
+        timeline = timeline.withEpoch(CANARY, Map.of(), null, order, SETTINGS);
+    }
+
+    private void recompute(String build, @Nullable String like) {
+        LedgerOrder.Reach whole = new LedgerOrder.Reach(0, 0, true, 0, null);
+        Map<String, Long> sealedS = Map.of("v1", START_S + 95, "v2", START_S + 95);
+        late().recomputed(LedgerOrder.hold("v2", START_S + 99, build, like, START_S, whole)
+                .replacement(START_S + 99, sealedS));
+    }
+
     private void doubt(long sealedS) {
-        late().doubt(LedgerOrder.doubt("v2", START_S + 99, "v2-b1", 0), Math.max(START_S, sealedS));
+        late().doubt(LedgerOrder.doubt("v2", START_S + 99, "v2-b1", 0), Math.max(START_S, sealedS), START_S + 110);
     }
 
     private LateAdditions late() {

@@ -25,13 +25,14 @@ import java.util.stream.Stream;
  * computed is a {@link LostCorrection}, window by window, until a recompute or a restatement replaces it.
  */
 public record LateAdditions(AdjustmentView view, Routing routing, Settings settings) {
-    /** @param sealedS the windows that were due to seal by this tick had done so before the build began */
-    public void doubt(LedgerOrder order, long sealedS) {
+    /**
+     * @param sealedS the windows that were due to seal by this tick had done so before the build began
+     * @param sealedNowS those that were due by this one have by now
+     */
+    public void doubt(LedgerOrder order, long sealedS, long sealedNowS) {
         List<LostCorrection> doubts = new ArrayList<>();
         for (long sizeS : settings.windowsS()) {
-            long firstS = Window.containing(sizeS, sealedS - Math.max(settings.latenessS(), settings.graceS()))
-                    .startS();
-            addOwned(order, sizeS, firstS, doubts);
+            addOwned(order, sizeS, firstDueAfterS(sizeS, sealedS), firstDueAfterS(sizeS, sealedNowS), doubts);
         }
         backfilledBy(order)
                 .forEach((window, buckets) -> join(
@@ -60,7 +61,13 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
         new RestateRuns(view.store()).endThoseOf(order.build());
     }
 
-    private void addOwned(LedgerOrder order, long sizeS, long firstS, List<LostCorrection> doubts) {
+    private long firstDueAfterS(long sizeS, long tickS) {
+        return Window.containing(sizeS, tickS - Math.max(settings.latenessS(), settings.graceS()))
+                .startS();
+    }
+
+    private void addOwned(
+            LedgerOrder order, long sizeS, long firstS, long firstUnsealedS, List<LostCorrection> doubts) {
         List<Epoch> epochs = routing.epochs();
         long lastS = lastCommitS(order);
         for (int i = 0; i < epochs.size(); i++) {
@@ -73,9 +80,12 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
             }
             long untilS = Window.containing(sizeS, nextS - 1).endS();
             GuardTerms guard = routing.guardOf(fromS);
-            if (guard == null || !guard.candidate().equals(order.version()) || !guard.allowsNoDifference()) {
-                join(within(fromS, untilS, sizeS, order.version(), epoch.buckets(Lane.owner(order.version()))), doubts);
-            }
+            // Until a window has sealed, its comparison may still be waived.
+            boolean compared = guard != null && guard.candidate().equals(order.version()) && guard.allowsNoDifference();
+            long uncheckedS = compared ? Math.max(fromS, firstUnsealedS) : fromS;
+            join(
+                    within(uncheckedS, untilS, sizeS, order.version(), epoch.buckets(Lane.owner(order.version()))),
+                    doubts);
             if (guard != null && guard.base().equals(order.version())) {
                 // A repair may have given the candidate these rows.
                 join(within(fromS, untilS, sizeS, guard.candidate(), epoch.guardedBuckets()), doubts);
@@ -85,14 +95,20 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
 
     /** The build has no rows in windows that open after this: the order's time, or a later build's fence. */
     private long lastCommitS(LedgerOrder doubt) {
+        return laterFences(doubt).mapToLong(LedgerOrder::atS).reduce(doubt.atS(), Math::min);
+    }
+
+    private Stream<LedgerOrder> laterFences(LedgerOrder doubt) {
+        return orders(LedgerOrder.Kind.FENCE)
+                .filter(fence ->
+                        fence.version().equals(doubt.version()) && Build.isOlder(doubt.build(), fence.build()));
+    }
+
+    private Stream<LedgerOrder> orders(LedgerOrder.Kind kind) {
         return routing.epochs().stream()
                 .map(Epoch::order)
                 .filter(Objects::nonNull)
-                .filter(fence -> fence.kind() == LedgerOrder.Kind.FENCE
-                        && fence.version().equals(doubt.version())
-                        && Build.isOlder(doubt.build(), fence.build()))
-                .mapToLong(LedgerOrder::atS)
-                .reduce(doubt.atS(), Math::min);
+                .filter(order -> order.kind() == kind);
     }
 
     /** Also where it made no row, which is how such a loss mostly looks. */
@@ -115,10 +131,10 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
         return found;
     }
 
-    /** Takes each order to replace. A build that is in doubt computes nothing more, so these rows are another's. */
+    /** Takes each order to replace. */
     public void recomputed(LedgerOrder order) {
         LedgerOrder.Reach reach = order.reach();
-        if (reach == null) {
+        if (reach == null || givesDoubtedRows(order)) {
             return;
         }
         new LostCorrections(view.store()).replaceEach(lost -> {
@@ -132,6 +148,14 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
             }
             return lost.without(keptUntilS, lost.untilS());
         });
+    }
+
+    /** A build can add too late after its rows have caught up, and before the order that puts them in place. */
+    private boolean givesDoubtedRows(LedgerOrder replace) {
+        return orders(LedgerOrder.Kind.DOUBT)
+                .anyMatch(doubt -> doubt.build().equals(replace.build())
+                        || (doubt.version().equals(replace.like())
+                                && laterFences(doubt).findAny().isEmpty()));
     }
 
     private boolean replaces(LedgerOrder order, LedgerOrder.Reach reach, Window window) {

@@ -194,7 +194,10 @@ public final class LedgerState {
         }
         if (order.kind() == LedgerOrder.Kind.DOUBT) {
             long sinceS = Objects.requireNonNull(order.replayAfterS());
-            late.doubt(order, Math.max(progress.firstTickS(), archive.sealingTimes.sealedByS(sinceS)));
+            late.doubt(
+                    order,
+                    Math.max(progress.firstTickS(), archive.sealingTimes.sealedByS(sinceS)),
+                    progress.sealedThroughS());
         } else if (order.kind() == LedgerOrder.Kind.REPLACE) {
             late.recomputed(order);
         }
